@@ -89,7 +89,7 @@ Each command passed at its commit, and failed with its fix undone, though one th
 | `transport` installed a global allocator, so a program with one of its own could use neither it nor `protocol`. | An independent check | `cargo test -p baton-protocol its_own_allocator` | 3d9c19f |
 | A request remembered where its passes had run, and never decoded there. After duplicates at two gateways and a fault that was every worker, and **each retry of its ID got 503**. | An independent check | `cargo test -p baton-sim one_attempts_passes` | [History removed](../a-request-forgets-its-machines.md) |
 | A request with no `max_tokens` got a 400 if under 4,096 tokens of its context were left. | An independent check | `cargo test --test end_to_end what_is_left_of_the_context` | The default gives way |
-| When a client resumed at a second gateway, **its first connection hung for as long as prefill had any queue**. It asked again with a deadline that had passed, and never gave up. | An independent check | `cargo test -p baton-sim -- is_taken_over with_a_new_deadline` | [It is a new request in full](../streams-that-outlive-their-gateway.md) |
+| When a client resumed at a second gateway, **its first connection hung for as long as prefill had any queue**. It asked again with a deadline that had passed, and never gave up. | An independent check | `cargo test -p baton-sim -- is_taken_over a_duplicate_has_detached` | [It is a new request in full](../streams-that-outlive-their-gateway.md) |
 | A link did not prove who had answered. With two gateways' addresses swapped in a stale list, **cancels got 200 while their streams went on**, even after the list was corrected. | An independent check | `cargo test --test end_to_end -- a_stale_list a_link_leads` | c247a12 |
 | **A cancel that was read together with a retry of a finished answer got 200, and the whole answer still came.** The retry's request had ended, and its client was marked as finished only when updates were next polled. | An independent check | `cargo test -p baton-sim read_together_with_a_retry` | Updates are applied as they are made |
 | One of two gateways restarted, was cut off before it was handed the other's cancels, and **took a request whose ID had been cancelled**. | The simulator's seeds | `baton sim --seed 7009449`, `cargo test -p baton-sim restarts_cut_off` | [It recovers before it grants alone](../one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory) |

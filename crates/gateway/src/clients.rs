@@ -87,13 +87,16 @@ impl Clients {
     }
 
     /// A client whose worker is due to hear that its answer is still being read.
-    pub(crate) fn pop_reminder(&mut self, now: Duration) -> Option<(ClientId, ModelId, Stream)> {
+    pub(crate) fn pop_reminder(
+        &mut self,
+        now: Duration,
+    ) -> Option<(ClientId, RequestKey, ModelId, Stream)> {
         loop {
             self.reminders.first().filter(|&&(at, _)| at <= now)?;
             let (_, id) = self.reminders.pop_first()?;
-            if let Some((model, stream)) = self.connected.get(&id).and_then(|it| it.stream.clone())
+            if let Some(Client { key, stream: Some((model, stream)), .. }) = self.connected.get(&id)
             {
-                return Some((id, model, stream));
+                return Some((id, *key, *model, stream.clone()));
             }
         }
     }

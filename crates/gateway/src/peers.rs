@@ -60,10 +60,11 @@ impl Peers {
         self.actions.extend(peer.unanswered.iter().map(call));
     }
 
-    pub(crate) fn handle_answer(&mut self, link: PeerLink, id: AttemptId) {
-        if let Some(peer) = self.by_link.get_mut(&link) {
-            peer.unanswered.retain(|&(_, asked, _)| asked != id);
-        }
+    /// Returns the address of the gateway that has answered.
+    pub(crate) fn handle_answer(&mut self, link: PeerLink, id: AttemptId) -> Option<Arc<str>> {
+        let peer = self.by_link.get_mut(&link)?;
+        peer.unanswered.retain(|&(_, asked, _)| asked != id);
+        Some(peer.address.clone())
     }
 
     /// Forgets the link, and returns its address with the calls that will get no answer.

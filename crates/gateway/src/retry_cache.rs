@@ -9,6 +9,7 @@ use baton_protocol::table::Version;
 use baton_protocol::{BodyDigest, Finish, RequestKey, TokenId};
 
 use crate::admission::LONG_LOG_TOKENS;
+use crate::backups::Kind;
 use crate::event_id::Checkpoints;
 
 /// Its places in two B-trees, whose nodes may be half empty, its decode's address, and the
@@ -25,6 +26,8 @@ pub(crate) struct CachedAnswer {
     pub(crate) stream: baton_ids::Stream,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) base: Option<Box<Base>>,
+    /// What another zone holds of it.
+    pub(crate) backup: Option<Kind>,
     /// How many have counted against its tenant's limit.
     pub(crate) counted_tokens: u32,
 }
@@ -135,6 +138,7 @@ mod tests {
         let (id, decode, decode_address) = (StreamId(1), NodeId(1), "127.0.0.1:7200".into());
         CachedAnswer {
             base: None,
+            backup: None,
             counted_tokens: 0,
             body,
             log: Log::default(),

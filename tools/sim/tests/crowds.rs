@@ -216,7 +216,7 @@ fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new()
 }
 
 #[test]
-fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
+fn a_stream_that_a_duplicate_has_detached_goes_before_new_requests() {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
@@ -236,8 +236,8 @@ fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
                     Reply::Granted { attempt, destination: destination(tokens as usize) }
                 }
                 Call::Prefill(order) => {
-                    assert_eq!(order.priority, Priority::New);
-                    return assert!(order.due_in > Duration::from_millis(200), "{order:?}");
+                    assert_eq!(order.priority, Priority::Running);
+                    return assert_eq!(order.due_in, Duration::ZERO);
                 }
                 _ => Reply::Load(Default::default()),
             };

@@ -5,7 +5,11 @@
 //!
 //! A deterministic answer's is sent a few tokens late, and a resume generates those again. A sampled answer's
 //! tokens cannot be generated again, so each waits until the holder has it, or has been silent for [`WAIT_MAX`].
+//!
+//! A holder that drains says so, and its senders change to another. It exits once each has released it, or has
+//! been silent for as long as backups are kept.
 
+mod kind;
 mod store;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,11 +17,12 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::peer::{self, Backup};
-use baton_protocol::table::Version;
+use baton_protocol::peer::{self, Backup, Sender};
+use baton_protocol::table::{LeaseId, Version};
 use baton_protocol::{AttemptId, Member, NodeId, RESUME_WINDOW, RequestKey, Role, Zone, mix};
 
-pub(crate) use self::store::{Notice, Store};
+pub(crate) use self::kind::Kind;
+pub(crate) use self::store::{LIFETIME, Notice, Store};
 use crate::admission::MEMORY_BYTES_DEFAULT;
 use crate::peers::Peers;
 
@@ -36,16 +41,31 @@ const WAIT_MAX: Duration = Duration::from_millis(200);
 /// A new holder is sent every log at once, which may not fit in one frame.
 const CALL_BYTES_MAX: usize = 1 << 20;
 
+/// The holder and the decode of an answer that makes no tokens hear of it this often.
+pub(crate) const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
+
+/// By then a new holder has heard twice of every answer, and has been sent the logs that it lacked.
+const HANDOVER_TIME: Duration = Duration::from_secs(5);
+
+/// A search may come to every gateway, and thousands may run at once.
+const UNLIKELY_RECALLS_PER_TICK_MAX: usize = 256;
+
 pub(crate) struct Backups {
     me: Member,
+    lease: LeaseId,
     /// The listed gateways that have a zone.
     gateways: Vec<Member>,
     /// Theirs, which are slow to work out.
     ids: Vec<NodeId>,
     /// Those that have left the list, each with when its streams can no longer be resumed.
     departed: Vec<(Member, Duration)>,
-    /// Its own possible holders. The first is in use, and one that fails goes last.
+    /// Its own possible holders. The first is in use, and one that fails or drains goes last.
     holders: Vec<Holder>,
+    /// Those that it has yet to release, each with when it was last sent a backup.
+    used: BTreeMap<Arc<str>, Duration>,
+    /// For each lost gateway, where one of its backups was last found, and when.
+    found: BTreeMap<Arc<str>, (Arc<str>, Duration)>,
+    unlikely_recalls: usize,
     unsent: Vec<Backup>,
     /// Tokens are waiting for one of those.
     is_urgent: bool,
@@ -57,9 +77,17 @@ pub(crate) struct Backups {
     pub(crate) store: Store,
 }
 
+#[derive(Clone)]
 struct Holder {
     address: Arc<str>,
     failed_at: Option<Duration>,
+    leaving_since: Option<Duration>,
+}
+
+impl Holder {
+    fn passed_over_at(&self) -> Option<Duration> {
+        self.failed_at.max(self.leaving_since)
+    }
 }
 
 /// A call that has samples, and has yet to be answered.
@@ -88,13 +116,17 @@ impl Extent {
 }
 
 impl Backups {
-    pub(crate) fn new(me: Member) -> Self {
+    pub(crate) fn new(me: Member, lease: LeaseId) -> Self {
         Self {
             me,
+            lease,
             gateways: Vec::new(),
             ids: Vec::new(),
             departed: Vec::new(),
             holders: Vec::new(),
+            used: BTreeMap::new(),
+            found: BTreeMap::new(),
+            unlikely_recalls: 0,
             unsent: Vec::new(),
             is_urgent: false,
             calls: 0,
@@ -120,11 +152,12 @@ impl Backups {
         self.departed.extend(left.into_iter().map(|it| (it, now + RESUME_WINDOW)));
         let holder = |member: &Member| {
             let known = self.holders.iter().find(|it| it.address == member.address);
-            Holder { address: member.address.clone(), failed_at: known.and_then(|it| it.failed_at) }
+            let address = member.address.clone();
+            known.cloned().unwrap_or(Holder { address, failed_at: None, leaving_since: None })
         };
         self.holders = self.holders_for(&self.me).map(holder).collect();
         let dealt = self.dealt_holder();
-        self.holders.sort_by_key(|it| (it.failed_at, Some(&it.address) != dealt.as_ref()));
+        self.holders.sort_by_key(|it| (it.passed_over_at(), Some(&it.address) != dealt.as_ref()));
     }
 
     /// Each gateway in turn takes the possible holder that the fewest have taken, so that all hold about as much.
@@ -157,17 +190,19 @@ impl Backups {
         self.holders.first().is_some_and(|it| it.failed_at.is_none_or(|at| now > at + SHUNNED_FOR))
     }
 
-    pub(crate) fn push(&mut self, backup: Backup) {
-        self.is_urgent |= backup.sample.is_some();
-        self.unsent.push(backup);
+    pub(crate) fn extend(&mut self, backups: impl IntoIterator<Item = Backup>) {
+        for backup in backups {
+            self.is_urgent |= backup.sample.is_some();
+            self.unsent.push(backup);
+        }
     }
 
-    /// Whether what has been pushed cannot wait for the next tick.
+    /// Whether what is unsent cannot wait for the next tick.
     pub(crate) fn is_urgent(&self) -> bool {
         self.is_urgent
     }
 
-    /// Sends what has been pushed. With no holder it is dropped, and the next one asks for it.
+    /// Sends what is unsent. With no holder it is dropped, and the next one asks for it.
     /// `awake` is the time on a clock that stands still while this process is paused.
     pub(crate) fn send(&mut self, now: Duration, awake: Duration, peers: &mut Peers) {
         self.is_urgent = false;
@@ -180,17 +215,52 @@ impl Backups {
             };
             let count = self.unsent.iter().take_while(fits).count();
             let backups = Vec::from_iter(self.unsent.drain(..count));
-            self.calls += 1;
-            // No attempt has this id.
-            let id = AttemptId(!self.calls);
+            let id = self.next_call();
             let holder = self.holders.first().map(|it| it.address.clone()).unwrap_or_default();
             let extents = Vec::from_iter(backups.iter().filter_map(Extent::of));
             if self.has_holder(now) {
-                peers.ask(now, &holder, id, peer::Call::BackUp { id, backups });
+                // It is still in use for want of another, and cannot be kept for ever.
+                let releases_holder =
+                    self.holders[0].leaving_since.is_some_and(|it| now > it + HANDOVER_TIME);
+                let sender = Some(Sender { lease: self.lease, releases_holder });
+                peers.ask(now, &holder, id, peer::Call::BackUp { id, backups, sender });
+                self.used.insert(holder.clone(), now);
             }
             if !extents.is_empty() {
                 self.awaited.push_back(AwaitedCall { id, holder, sent_at: awake, extents });
             }
+        }
+    }
+
+    /// Releases the holders that have nothing left which another lacks, or all if it `is_done` with its clients.
+    pub(crate) fn tick(&mut self, now: Duration, is_done: bool, peers: &mut Peers) {
+        self.store.tick(now);
+        self.found.retain(|_, (_, at)| now < *at + LIFETIME);
+        self.unlikely_recalls = 0;
+        let unused = self.used.extract_if(.., |_, at| is_done || now > *at + HANDOVER_TIME);
+        for (holder, _) in Vec::from_iter(unused) {
+            let id = self.next_call();
+            let sender = Some(Sender { lease: self.lease, releases_holder: true });
+            peers.ask(now, &holder, id, peer::Call::BackUp { id, backups: Vec::new(), sender });
+        }
+    }
+
+    /// No attempt has this id.
+    fn next_call(&mut self) -> AttemptId {
+        self.calls += 1;
+        AttemptId(!self.calls)
+    }
+
+    /// The holder at that address has said whether it is draining. While it is, the others are tried now and then.
+    pub(crate) fn handle_word(&mut self, now: Duration, address: &str, is_leaving: bool) {
+        let Some(holder) = self.holders.iter_mut().find(|it| *it.address == *address) else {
+            return;
+        };
+        if !is_leaving {
+            holder.leaving_since = None;
+        } else if holder.leaving_since.is_none_or(|it| now > it + 2 * HANDOVER_TIME) {
+            holder.leaving_since = Some(now);
+            self.holders.sort_by_key(Holder::passed_over_at);
         }
     }
 
@@ -211,15 +281,36 @@ impl Backups {
     pub(crate) fn handle_failure(&mut self, now: Duration, address: &str) {
         if let Some(holder) = self.holders.iter_mut().find(|it| *it.address == *address) {
             holder.failed_at = Some(now);
-            self.holders.sort_by_key(|it| it.failed_at);
+            self.holders.sort_by_key(Holder::passed_over_at);
         }
     }
 
-    /// The gateways that may keep the backups of the one at that address. This one may be among them.
-    pub(crate) fn holders_of(&self, address: &str) -> Vec<Arc<str>> {
+    /// The gateways that may keep the backups of the one at that address, each with whether it would by
+    /// today's list. This one may be among them.
+    pub(crate) fn holders_of(&self, address: &str) -> impl Iterator<Item = (Arc<str>, bool)> {
+        let is_back = |old: &Member| self.gateways.iter().any(|it| it.address == old.address);
         let departed = self.departed.iter().rev().map(|(member, _)| member);
-        let owner = self.gateways.iter().chain(departed).find(|it| *it.address == *address);
-        owner.into_iter().flat_map(|it| self.holders_for(it)).map(|it| it.address.clone()).collect()
+        let known = self.gateways.iter().chain(departed.filter(move |it| !is_back(it)));
+        let owner = known.clone().find(|it| *it.address == *address);
+        let likely = Vec::from_iter(owner.into_iter().flat_map(|it| self.holders_for(it)));
+        known
+            .filter(move |it| owner.is_none_or(|owner| owner.zone != it.zone))
+            .map(move |it| (it.address.clone(), likely.contains(&it)))
+    }
+
+    pub(crate) fn note_found(&mut self, now: Duration, owner: Arc<str>, holder: Arc<str>) {
+        self.found.insert(owner, (holder, now));
+    }
+
+    /// Where a backup of the gateway at that address has lately been found. Its others are probably there too.
+    pub(crate) fn last_found(&self, owner: &str) -> Option<Arc<str>> {
+        self.found.get(owner).map(|(holder, _)| holder.clone())
+    }
+
+    /// Whether one more gateway that is no likely holder may be asked in this tick.
+    pub(crate) fn take_unlikely_recall(&mut self) -> bool {
+        self.unlikely_recalls += 1;
+        self.unlikely_recalls <= UNLIKELY_RECALLS_PER_TICK_MAX
     }
 
     /// By rendezvous hashing, so that every gateway finds the same ones.

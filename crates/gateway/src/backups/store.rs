@@ -1,16 +1,16 @@
 //! The backups that a gateway keeps for others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::peer::{Backup, Log};
-use baton_protocol::table::Version;
+use baton_protocol::peer::{Backup, Log, Sender};
+use baton_protocol::table::{LeaseId, Version};
 use baton_protocol::{BodyDigest, Logprobs, RESUME_WINDOW, RequestKey, TokenId};
 use rustc_hash::FxHashMap;
 
-/// A log is kept for so long after its last token. Its client may take a while to notice the loss.
-const LIFETIME: Duration = RESUME_WINDOW.saturating_add(Duration::from_secs(10));
+/// A log is kept for so long after its last token or reminder. Its client may take a while to notice the loss.
+pub(crate) const LIFETIME: Duration = RESUME_WINDOW.saturating_add(Duration::from_secs(10));
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Longer logs may fill only three quarters of the store, so that a few cannot keep out many.
@@ -30,6 +30,8 @@ pub(crate) struct Store {
     entries: FxHashMap<Name, Box<Entry>>,
     /// In the order in which they ended. Some may have gone on since.
     ended: VecDeque<Name>,
+    /// The gateways that depend on it, each with when it last called.
+    senders: BTreeMap<LeaseId, Duration>,
     bytes: usize,
     bytes_max: usize,
     swept_at: Duration,
@@ -61,6 +63,7 @@ impl Store {
         Self {
             entries: FxHashMap::default(),
             ended: VecDeque::new(),
+            senders: BTreeMap::new(),
             bytes: 0,
             bytes_max: memory_bytes / 6,
             swept_at: Duration::ZERO,
@@ -89,6 +92,18 @@ impl Store {
         result
     }
 
+    pub(crate) fn note_sender(&mut self, now: Duration, sender: Sender) {
+        match sender.releases_holder {
+            true => self.senders.remove(&sender.lease),
+            false => self.senders.insert(sender.lease, now),
+        };
+    }
+
+    /// Whether it may have the only backup of some answer. A sender that has fallen silent may be lost.
+    pub(crate) fn is_needed(&self) -> bool {
+        !self.senders.is_empty()
+    }
+
     /// A sample that has been recalled is extended no more.
     pub(crate) fn recall(&mut self, name @ (.., version): Name) -> Option<&Entry> {
         let entry = self.entries.get_mut(&name)?;
@@ -97,6 +112,7 @@ impl Store {
     }
 
     pub(crate) fn tick(&mut self, now: Duration) {
+        self.senders.retain(|_, called_at| now <= *called_at + LIFETIME);
         if now > self.swept_at + SWEEP_INTERVAL {
             let expired = self.entries.extract_if(|_, it| now > it.extended_at + LIFETIME);
             self.bytes -= expired.map(|(_, it)| it.bytes()).sum::<usize>();
@@ -160,7 +176,7 @@ pub(super) fn bytes_of_backup(backup: &Backup) -> usize {
 #[cfg(test)]
 mod tests {
     use baton_protocol::peer::Sample;
-    use baton_protocol::table::{Id, LeaseId};
+    use baton_protocol::table::Id;
     use baton_protocol::{Logprob, Tenant};
 
     use super::*;

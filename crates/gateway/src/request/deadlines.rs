@@ -10,7 +10,7 @@ pub(crate) const REFUSE_AFTER: Duration = Duration::from_secs(2).saturating_sub(
 pub(super) const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Deadlines {
-    /// When the request arrived, or last had to ask for workers as a new one.
+    /// When the request arrived, or its new clients were last refused.
     opened_at: Duration,
     class: Class,
     prompt_tokens: usize,

@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use baton_protocol::peer::{self, Log};
+use baton_protocol::table::Version;
 use baton_protocol::{AttemptId, Call, Detach, Logprobs, ParkedLog, Priority};
 
-use super::backup::RECALL_WAIT_MAX;
+use super::search::RECALL_WAIT_MAX;
 use super::{Context, Request, State, Stream};
 use crate::router::Reach;
 use crate::takeover::{Source, Takeover};
@@ -21,6 +22,9 @@ const DETACH_WAIT_MAX: Duration = Duration::from_millis(800);
 /// A log may be missing only because its owner is being replaced, so it is looked for again for a while.
 pub(super) const MISSING_LOG_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// The same while a likely holder of its backup is silent. One more round fits in the time for a first token.
+const SILENT_HOLDER_WAIT_MAX: Duration = Duration::from_millis(2500);
+
 /// One try in this many goes elsewhere, in case no link to the stream's own worker ever lasts.
 const RECONNECT_SKIPPED_ONE_IN: u32 = 4;
 
@@ -32,10 +36,32 @@ pub(super) enum Asked {
     Decode(Stream),
     Gateway(AttemptId),
     /// For the backup of a sampled answer.
-    Holders {
-        id: AttemptId,
-        unanswered: usize,
-    },
+    Holders,
+}
+
+/// Why a source has given no log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Miss {
+    /// It has replied that it has none.
+    Denial,
+    /// It has not replied, or has no time now. That proves nothing.
+    Silence,
+}
+
+/// Whether a sampled answer is known to be lost. Its sources are asked in rounds, one for each reading of its owner.
+#[derive(Default)]
+pub(super) struct Denials {
+    has_met_silence: bool,
+    /// The version of which every source had no log, in the last round.
+    denied: Option<Version>,
+}
+
+impl Denials {
+    /// True after two rounds of denials, since an owner that is just being replaced denies its log too.
+    fn end_round(&mut self, version: Version) -> bool {
+        let denied = (!std::mem::take(&mut self.has_met_silence)).then_some(version);
+        std::mem::replace(&mut self.denied, denied) == denied && denied.is_some()
+    }
 }
 
 impl Request {
@@ -50,19 +76,20 @@ impl Request {
             _ => Duration::MAX,
         };
         if self.silence(context) > wait_max {
-            self.miss_log(context);
+            self.miss_log(context, Miss::Silence);
         }
-        while self.ask_for_log(context).is_err() {
-            self.miss_log(context);
+        while let Err(miss) = self.ask_for_log(context) {
+            self.miss_log(context, miss);
         }
         self.ask_the_unheard(context);
+        self.review_search(context);
     }
 
     /// Asks the next source, unless it has been asked. An error if it cannot be.
-    fn ask_for_log(&mut self, context: &mut Context) -> Result<(), ()> {
+    fn ask_for_log(&mut self, context: &mut Context) -> Result<(), Miss> {
         let Takeover::Detaching { owner, source, .. } = &self.takeover else { return Ok(()) };
         let asked = match (&self.state, source) {
-            (State::Detaching(Asked::Decode(_) | Asked::Gateway(_) | Asked::Holders { .. }), _) => {
+            (State::Detaching(Asked::Decode(_) | Asked::Gateway(_) | Asked::Holders), _) => {
                 return Ok(());
             }
             (state, Source::Decode) => {
@@ -70,11 +97,11 @@ impl Request {
                     Reach::Linked(decode) => self.ask_decode(context, decode, Priority::New),
                     Reach::Dialling if matches!(state, State::Detaching(_)) => return Ok(()),
                     Reach::Dialling => Asked::NobodyYet,
-                    Reach::Unreachable => return Err(()),
+                    Reach::Unreachable => return Err(Miss::Silence),
                 }
             }
-            _ if owner.version.lease == context.ids.lease() => return Err(()),
-            _ if owner.gateway_address.is_empty() => return Err(()),
+            _ if owner.version.lease == context.ids.lease() => return Err(Miss::Denial),
+            _ if owner.gateway_address.is_empty() => return Err(Miss::Silence),
             (_, Source::Rival | Source::Gateway) => {
                 let id = self.slot.attempt(context.next_serial());
                 let only_asks = (*source == Source::Rival).then_some(true);
@@ -115,7 +142,7 @@ impl Request {
             return;
         }
         self.answer.stream.iter().for_each(|it| self.details.unheard.remove(it.id));
-        let Some(log) = log else { return self.miss_log(context) };
+        let Some(log) = log else { return self.miss_log(context, Miss::Denial) };
         let prompt = self.details.chat.prompt.name();
         let weight = self.details.chat.sampling.token_weight();
         let Some((earlier, logprobs)) =
@@ -124,7 +151,7 @@ impl Request {
             if self.is_sampled() {
                 self.fail(context, &Error::MODEL_GONE);
             }
-            return self.miss_log(context);
+            return self.miss_log(context, Miss::Denial);
         };
         let inherited = earlier.len() as u32;
         let log = Log {
@@ -135,7 +162,11 @@ impl Request {
         };
         // A refusal would stop a stream that another gateway has just lost. The pools bound their logs.
         if !self.answer.take_over(context, &self.details.chat, &log, !goes_on) {
-            return self.miss_log(context);
+            return self.miss_log(context, Miss::Silence);
+        }
+        // That stream may itself have been generating the answer again.
+        if let Takeover::Detaching { owner, .. } = &self.takeover {
+            self.recall_backup(context, owner.gateway_address.clone());
         }
         self.take_log(context);
         if goes_on && log.finish.is_none() {
@@ -157,12 +188,11 @@ impl Request {
         }
     }
 
-    /// `log` is None if that gateway has none, or its link has failed.
     pub(crate) fn handle_gateways_log(
         &mut self,
         context: &mut Context,
         id: AttemptId,
-        log: Option<Log>,
+        log: Result<Log, Miss>,
         is_delivering: bool,
     ) {
         if !matches!(self.state, State::Detaching(Asked::Gateway(asked)) if asked == id) {
@@ -176,14 +206,15 @@ impl Request {
             self.give_way(context);
         }
         match log {
-            Some(log) if context.is_of_another_prompt(&self.details.chat, &log) => {
+            Ok(log) if context.is_of_another_prompt(&self.details.chat, &log) => {
                 self.fail(context, &Error::MODEL_GONE);
             }
-            Some(log) if self.answer.take_over(context, &self.details.chat, &log, true) => {
+            Ok(log) if self.answer.take_over(context, &self.details.chat, &log, true) => {
                 self.take_log(context);
                 self.end_attempt(context);
             }
-            _ => self.miss_log(context),
+            Ok(_) => self.miss_log(context, Miss::Silence),
+            Err(miss) => self.miss_log(context, miss),
         }
     }
 
@@ -194,22 +225,19 @@ impl Request {
     }
 
     /// The source that was asked has no log, or is silent.
-    pub(super) fn miss_log(&mut self, context: &mut Context) {
-        let has_asked_holders = matches!(self.state, State::Detaching(Asked::Holders { .. }));
+    pub(super) fn miss_log(&mut self, context: &mut Context, miss: Miss) {
+        let has_asked_holders = matches!(self.state, State::Detaching(Asked::Holders));
+        let search = self.details.search.take_if(|_| has_asked_holders);
         self.end_attempt(context);
-        if !has_asked_holders && self.recall_sample(context) {
-            return;
-        }
-        if let Takeover::Detaching { owner, source: Source::Decode, has_log: false } =
-            &self.takeover
-            && !matches!(
-                context.router.reach(context.now, owner.decode, &owner.decode_address),
-                Reach::Linked(_)
-            )
-        {
-            let gateway = owner.gateway_address.clone();
+        let Takeover::Detaching { owner, source, .. } = &self.takeover else { return };
+        let (version, gateway) = (owner.version, owner.gateway_address.clone());
+        self.details.denials.has_met_silence |= miss == Miss::Silence;
+        // Whether that decode is gone or has only restarted, the stream is lost.
+        if *source == Source::Decode {
             self.admit_lost_stream(context);
-            self.recall_backup(context, &gateway);
+            self.recall_backup(context, gateway);
+        } else if !has_asked_holders && self.recall_sample(context) {
+            return;
         }
         if self.takeover.miss_log(!self.is_sampled()).is_ok() {
             return;
@@ -218,9 +246,15 @@ impl Request {
         if !self.source().is_some_and(|it| self.details.unheard.contains(it.id)) {
             self.give_way(context);
         }
-        if self.waited(context) > MISSING_LOG_WAIT_MAX && !self.answer.has_every_reader_started() {
+        let is_lost = self.details.denials.end_round(version);
+        let error = if is_lost { Error::INTERRUPTED } else { Error::LOG_MISSING };
+        let wait_max = match search.is_some_and(|it| it.awaits_a_likely_holder()) {
+            true => SILENT_HOLDER_WAIT_MAX,
+            false => MISSING_LOG_WAIT_MAX,
+        };
+        if self.waited(context) > wait_max && !self.answer.has_every_reader_started() {
             context.telemetry.counters.logs_missing += 1;
-            self.answer.fail(context, |newcomer| newcomer.map(|_| Error::LOG_MISSING));
+            self.answer.fail(context, |newcomer| newcomer.map(|_| error.clone()));
         }
         self.read_again_later(context);
     }
@@ -228,7 +262,8 @@ impl Request {
     /// A fault has ended the stream that a client is resuming. Workers had admitted that, so it goes
     /// before new requests, and is not refused.
     fn admit_lost_stream(&mut self, context: &mut Context) {
-        if self.details.chat.resume_after.is_some() {
+        let chat = &self.details.chat;
+        if chat.resume_after.is_some() || chat.terms.is_part_of_resume {
             self.admit(context);
             self.details.retries.worker_lost();
             self.answer.forgo_refusals();

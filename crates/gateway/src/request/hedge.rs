@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use baton_protocol::{AttemptId, NodeId, Priority, Recovery};
 
-use super::{Context, Request, State};
+use super::{Context, Miss, Request, State};
 use crate::LinkId;
 use crate::router::Route;
 use crate::takeover::Takeover;
@@ -29,7 +29,7 @@ impl Request {
                 self.details.retries.worker_lost();
                 self.details.earlier.stand_by(stream);
                 self.state = State::Queued;
-                self.retry_after_fault(context);
+                self.retry_without(context, silent);
             }
             _ => self.leave_workers(context, silent),
         }
@@ -71,9 +71,9 @@ impl Request {
         match self.state {
             _ if !self.attempt_uses(nodes) => {}
             State::Detaching(_) if self.details.earlier.parked_on().is_none() => {
-                self.miss_log(context)
+                self.miss_log(context, Miss::Silence)
             }
-            _ => self.retry_after_fault(context),
+            _ => self.retry_without(context, nodes),
         }
     }
 

@@ -1,7 +1,5 @@
 //! Counts an answer's tokens against its tenant's limit as they are sent, and pauses it when that is used up.
 
-use std::time::Duration;
-
 use baton_protocol::Recovery;
 
 use super::{Context, Request, State};
@@ -17,20 +15,12 @@ pub(super) struct Meter {
     has_new_reader: bool,
     /// The log has tokens that must wait for the limit.
     is_paused: bool,
-    /// When its decode is next to be told to keep the log.
-    reminder_due_at: Duration,
 }
 
 impl Meter {
     pub(super) fn of(chat: &Chat, counted: u32) -> Option<Box<Self>> {
         let claim = Claim::of(chat)?;
-        Some(Box::new(Self {
-            claim,
-            counted,
-            has_new_reader: false,
-            is_paused: false,
-            reminder_due_at: Duration::ZERO,
-        }))
+        Some(Box::new(Self { claim, counted, has_new_reader: false, is_paused: false }))
     }
 }
 
@@ -82,14 +72,11 @@ impl Request {
             && self.recovery() != Recovery::Replay
     }
 
-    /// Gives up the stream of a paused answer. Its decode keeps the log, in case this gateway is lost.
+    /// Gives up the stream of a paused answer.
     pub(super) fn wait_for_limit(&mut self, context: &mut Context) {
         if self.must_stop_for_limit() {
             self.end_attempt(context);
         }
-        let (Some(meter), Some(stream)) = (&mut self.meter, &self.answer.stream) else { return };
-        if context.now >= meter.reminder_due_at {
-            meter.reminder_due_at = context.now + context.router.keep_log(context.now, stream);
-        }
+        self.details.retries.paused();
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_ids::Swap;
 use baton_protocol::table::{Owner, TableId, Version};
-use baton_protocol::{AttemptId, Call, Priority};
+use baton_protocol::{AttemptId, Call};
 
 use super::{Context, Hold, Request, State, Stream, is_cut_off};
 use crate::retry_cache::Base;
@@ -253,10 +253,6 @@ impl Request {
             self.begin_swapping(context);
             self.takeover.doubt();
             self.details.retries.wait_until(context.awake + SWAP_AGAIN_AFTER);
-        } else {
-            // Its readers here need a second stream, which is a new request in all but its log.
-            self.priority = Priority::New;
-            self.details.deadlines.restart(context.awake);
         }
     }
 

@@ -82,8 +82,18 @@ impl Retries {
         *self = Self { has_failed_a_check: self.has_failed_a_check, ..Self::default() };
     }
 
+    /// The time since the attempt last said so was no trouble.
     pub(super) fn progressed(&mut self, now: Duration) {
-        self.progressed_at = Some(now);
+        if let (Some(before), Some(since)) =
+            (self.progressed_at.replace(now), &mut self.faults.since)
+        {
+            *since += now - before.max(*since);
+        }
+    }
+
+    /// It waits for room, memory or its tenant's limit. That is no trouble, however long it takes.
+    pub(super) fn paused(&mut self) {
+        self.faults.since = None;
     }
 
     pub(super) fn is_progressing(&self, now: Duration) -> bool {
@@ -103,7 +113,7 @@ impl Retries {
 impl Retries {
     /// Counts a refusal, and backs off after every few. `is_paused`: it is batch work in mid-answer.
     pub(super) fn refused(&mut self, now: Duration, is_paused: bool) {
-        self.faults.since = None;
+        self.paused();
         self.refusals.count += 1;
         if is_paused {
             self.not_before = now + PAUSED_BACKOFF;
@@ -242,6 +252,16 @@ mod tests {
         assert_eq!(backoffs(Retries::faulted), [0, 50, 100, 200, 400, 800, 800]);
         assert_eq!(backoffs(|it, now| it.refused(now, false)), [0, 0, 20, 0, 0, 20, 0]);
         assert_eq!(backoffs(|it, now| it.refused(now, true)), [100; 7]);
+    }
+
+    #[test]
+    fn the_time_in_which_an_attempt_makes_progress_is_no_trouble() {
+        let (mut retries, at) = (Retries::default(), Duration::from_secs);
+        retries.troubled_for(at(0), 1);
+        (2..=70).for_each(|second| retries.progressed(at(second)));
+        retries.faulted(at(71));
+        retries.progressed(at(75));
+        assert_eq!(retries.troubled_for(at(75), 1), at(7));
     }
 
     #[test]

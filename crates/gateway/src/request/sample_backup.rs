@@ -5,17 +5,17 @@
 //! has not read them. Three rules see to that:
 //!
 //! - A version is backed up only while it has one reader. A second waits for a new version.
-//! - A backup is taken only if the table still names its version, and neither of the owner's nodes has answered.
+//! - A backup is taken only if the table still names its version, and neither of the owner's nodes has given a log.
 //! - It is taken only for a resume whose last event is in it, and can have gone to no other connection.
 
 use std::mem;
 
-use baton_protocol::peer::{self, Log, Sample};
+use baton_protocol::peer::Log;
 use baton_protocol::table::Version;
-use baton_protocol::{AttemptId, Logprobs};
 
-use super::{Asked, Context, Request, State};
-use crate::backups::Extent;
+use super::search::Search;
+use super::{Asked, Context, Miss, Request, State};
+use crate::backups::{Extent, Kind};
 use crate::takeover::{Source, Takeover};
 use crate::{Cursor, EventId};
 
@@ -26,6 +26,12 @@ pub(super) struct SampleBackup {
     sent: usize,
     /// So much may be delivered.
     released: usize,
+}
+
+impl SampleBackup {
+    pub(super) fn kind(&self) -> Kind {
+        Kind::Sample { version: self.version, shared_tokens: self.shared_tokens }
+    }
 }
 
 /// What its owner does.
@@ -65,15 +71,8 @@ impl Request {
             return length;
         }
         let released = backup.released;
-        context.backups.push(self.backup_from(start));
+        context.backups.extend(self.backup_from(start));
         released
-    }
-
-    pub(super) fn sample_from(&self, start: usize) -> Option<Sample> {
-        let SampleBackup { version, shared_tokens, .. } = **self.sample_backup.as_ref()?;
-        let Log { finish, ref logprobs, .. } = self.answer.log;
-        let logprobs = Logprobs::of(logprobs)[self.answer.logprobs_of(start)..].to_vec();
-        Some(Sample { version, shared_tokens, finish, logprobs: Logprobs::boxed(logprobs) })
     }
 
     /// The holder has answered for that much, or has been waited for long enough.
@@ -95,7 +94,7 @@ impl Request {
 
 /// What the gateway of its resume does.
 impl Request {
-    /// Asks the holders, if the owner's decode is lost and its gateway has given no log. True if it has asked.
+    /// Asks the holders, if neither of the owner's nodes has given a log. True if there are any to ask.
     pub(super) fn recall_sample(&mut self, context: &mut Context) -> bool {
         let Takeover::Detaching { owner, source: Source::Gateway, has_log: false } = &self.takeover
         else {
@@ -103,45 +102,40 @@ impl Request {
         };
         if !context.backups.has_sampled_answers
             || !self.is_sampled()
-            || !self.details.retries.has_lost_its_worker()
+            || self.answer.resumed_events().next().is_none()
         {
             return false;
         }
-        let holders = context.backups.holders_of(&owner.gateway_address);
-        let (id, version) = (self.slot.attempt(context.next_serial()), Some(owner.version));
-        for address in &holders {
-            let recall = peer::Call::Recall { id, key: self.key(), body: self.body(), version };
-            context.peers.ask(context.now, address, id, recall);
+        let (address, version) = (owner.gateway_address.clone(), Some(owner.version));
+        let search = Search::new(context.awake, context.backups, address, version);
+        if search.has_ended() {
+            return false;
         }
-        if !holders.is_empty() {
-            self.enter(context, State::Detaching(Asked::Holders { id, unanswered: holders.len() }));
-        }
-        !holders.is_empty()
+        self.details.search = Some(Box::new(search));
+        self.enter(context, State::Detaching(Asked::Holders));
+        true
     }
 
-    /// A holder has given a log with its [shared tokens](Sample::shared_tokens), or has none.
-    pub(crate) fn handle_sample(
+    /// A holder has given a log with its [shared tokens](baton_protocol::peer::Sample::shared_tokens), or has none.
+    pub(super) fn take_sample(
         &mut self,
         context: &mut Context,
-        id: AttemptId,
-        backup: Option<(Log, u32)>,
+        log: &Log,
+        shared_tokens: Option<u32>,
     ) {
-        let is_last = match &mut self.state {
-            State::Detaching(Asked::Holders { id: asked, unanswered }) if *asked == id => {
-                *unanswered -= 1;
-                *unanswered == 0
-            }
-            _ => return,
-        };
-        if let Some((log, shared_tokens)) = backup
-            && self.answer.resumed_events().any(|it| self.is_its_readers(it, &log, shared_tokens))
-            && self.answer.take_over(context, &self.details.chat, &log, false)
+        if !matches!(self.state, State::Detaching(Asked::Holders)) {
+            return;
+        }
+        if let Some(shared_tokens) = shared_tokens
+            && self.answer.resumed_events().any(|it| self.is_its_readers(it, log, shared_tokens))
+            && self.answer.take_over(context, &self.details.chat, log, false)
         {
+            self.details.search = None;
             self.takeover.take_log();
             self.end_attempt(context);
             context.telemetry.counters.backups_taken += 1;
-        } else if is_last {
-            self.miss_log(context);
+        } else if self.details.search.as_ref().is_some_and(|it| it.has_ended()) {
+            self.miss_log(context, Miss::Denial);
         }
     }
 

@@ -24,6 +24,10 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// only where passes grow faster than the objective does, or while a log is drawn again.
 const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 
+/// A resume whose answer is being generated again has its status by then. A quicker one keeps a true
+/// status code, should it prove to be of another answer.
+const CATCHING_UP_AFTER: Duration = Duration::from_secs(4);
+
 /// A turn waits for the worker that has its conversation for this part of the time that is allowed for
 /// those tokens. It asks seldom, since each try sends the names of all its pages.
 const CACHE_WAIT_ONE_IN: u32 = 3;
@@ -150,11 +154,19 @@ impl Request {
         let may_run_on = (self.may_overrun(context) && is_progressing) || is_excused;
         let (now, limit) =
             (context.awake, self.details.deadlines.first_token_limit(context.objective));
+        // A resume has had its first token. To end it would throw away the progress towards its next.
+        if matches!(self.state, State::Streaming(_) | State::Moving(_))
+            && self.takeover.may_deliver()
+            && !self.is_sampled()
+        {
+            self.answer.announce_catching_up(context, now.saturating_sub(CATCHING_UP_AFTER));
+        }
         let waits_for_table = self.takeover.is_swapping();
         let late = if waits_for_table { Error::UNSWAPPED } else { Error::NO_FIRST_TOKEN };
         let (mut is_refused, mut is_late) = (false, false);
         self.answer.fail(context, |newcomer| {
-            let newcomer = newcomer.filter(|it| now - it.since > REFUSE_AFTER)?;
+            let newcomer =
+                newcomer.filter(|it| now - it.since > REFUSE_AFTER && !it.is_catching_up)?;
             if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
                 is_refused = true;
                 return Some(if faults > 0 { Error::STALLED } else { Error::busy(self.class) });

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, Member, NodeId, RESUME_WINDOW, Role};
+use baton_protocol::{AttemptId, Call, Member, NodeId, Role};
 
 use super::choice::WorkerLink;
 use super::{Affinity, Router, Worker};
@@ -23,9 +23,6 @@ const GUEST_LINK_LIFETIME_MIN: Duration = Duration::from_millis(200);
 
 /// How long the streams of a link that has broken wait for the next, before they go elsewhere.
 const REDIAL_WAIT_MAX: Duration = Duration::from_millis(100);
-
-/// By then a link that was being dialled is up.
-const DIAL_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// The way to a worker that may have a stream.
 pub(crate) enum Reach {
@@ -59,16 +56,10 @@ impl Router {
         }
     }
 
-    /// Tells a stream's worker to keep its log, and returns when to do so again. A link to a worker that
-    /// is no neighbour does not last that long.
-    pub(crate) fn keep_log(&mut self, now: Duration, stream: &baton_ids::Stream) -> Duration {
-        match self.reach(now, stream.decode, &stream.decode_address) {
-            Reach::Linked(link) => {
-                self.tell(link, Call::Keep(stream.id));
-                RESUME_WINDOW
-            }
-            Reach::Dialling => DIAL_TIME_MAX,
-            Reach::Unreachable => RESUME_WINDOW,
+    /// Tells a stream's worker to keep its log. If that must first be dialled, it hears the next reminder.
+    pub(crate) fn keep_log(&mut self, now: Duration, stream: &baton_ids::Stream) {
+        if let Reach::Linked(link) = self.reach(now, stream.decode, &stream.decode_address) {
+            self.tell(link, Call::Keep(stream.id));
         }
     }
 

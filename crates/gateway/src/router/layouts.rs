@@ -105,7 +105,7 @@ impl Router {
         }
         let senders = Vec::from_iter(self.links.iter().filter(|it| {
             let is_like = it.node.info.as_ref().is_some_and(|its| its.can_send_to(info));
-            let may_send = can_do(it, Role::Prefill) || info.capabilities.is_elastic;
+            let may_send = it.can_do(Role::Prefill) || info.capabilities.is_elastic;
             it.id.node != node && it.takes_work() && is_like && may_send
         }));
         let round = self.nic_rounds.wrapping_add((node.0 ^ self.me.0) as usize);
@@ -126,7 +126,7 @@ impl Router {
         let takers = self.links.iter().filter(|it| {
             let is_like = it.node.info.as_ref().is_some_and(|its| info.can_send_to(its));
             let is_needed = is_unproved_source(link) || it.node.unreached_nic.is_some();
-            it.takes_work() && can_do(it, Role::Decode) && is_like && is_needed
+            it.takes_work() && it.can_do(Role::Decode) && is_like && is_needed
         });
         for taker in Vec::from_iter(takers.map(|it| it.id)) {
             self.links.tell(taker, Call::PullSample { source, handle: handle.clone() });
@@ -139,20 +139,16 @@ impl Router {
             let Some(info) = &link.node.info else { continue };
             let group = groups.entry(info.describe_pages()).or_default();
             group.workers += 1;
-            if can_do(link, Role::Prefill) {
+            if link.can_do(Role::Prefill) {
                 group.best_prefill = group.best_prefill.max(Some(!is_unproved_source(link)));
             }
-            if can_do(link, Role::Decode) {
+            if link.can_do(Role::Decode) {
                 let decode = (link.stage() == Role::Decode, link.node.unreached_nic.is_none());
                 group.best_decode = group.best_decode.max(Some(decode));
             }
         }
         groups
     }
-}
-
-fn can_do(link: &Link<Worker>, stage: Role) -> bool {
-    link.is_elastic() || link.member.role == stage
 }
 
 fn is_unproved_source(Link { node, member, .. }: &Link<Worker>) -> bool {

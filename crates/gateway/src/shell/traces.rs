@@ -107,7 +107,11 @@ impl Outcome {
                 Some(Self::Answered { prompt_tokens, completion_tokens })
             }
             Update::Failed(Error { code, .. }) => Some(Self::Failed(code)),
-            Update::Skipped(_) | Update::Start(_) | Update::Tokens(_) | Update::Logprobs(_) => None,
+            Update::CatchingUp
+            | Update::Skipped(_)
+            | Update::Start(_)
+            | Update::Tokens(_)
+            | Update::Logprobs(_) => None,
         }
     }
 }

@@ -102,12 +102,11 @@ impl<P: PageList> Parked<P> {
         }
     }
 
-    /// A client has yet to read some of it.
+    /// A client has yet to read some of it, or is waiting for more.
     pub fn keep(&mut self, now: Duration, id: StreamId) {
-        let Some(stream) = self.take_stream(id) else { return };
-        let tenant = stream.answer.account.tenant;
+        let Some(mut stream) = self.take_stream(id) else { return };
+        stream.answer.reader = Reader::Detached { expires_at: now + LOG_LIFETIME };
         self.insert(now, stream);
-        self.logs.spare(tenant, self.serials);
     }
 
     /// That gateway has gone, so these may be the only copies of its logs.

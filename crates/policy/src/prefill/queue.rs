@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_protocol::{Account, Owner, PerClass};
 
-/// A batch prompt keeps this much time in hand when it lets another go first.
+/// A prompt keeps this much time in hand when it lets another go first.
 const OVERTAKING_MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
@@ -20,7 +20,9 @@ pub struct Waiting {
     pub work: Duration,
     /// The latest that it can be done, if its client is not to be failed.
     pub last_due_at: Duration,
-    /// Its `due_at` has been moved to then, as a rule because its tenant is a heavy hitter.
+    /// When its gateway fails it, however well its passes are going. A stream only pauses.
+    pub fails_at: Option<Duration>,
+    /// Its `due_at` has been moved to `last_due_at`, as a rule because its tenant is a heavy hitter.
     pub is_postponed: bool,
     /// Even that was not enough. It has lost its deadline, and goes behind all the others.
     pub is_deferred: bool,
@@ -149,6 +151,20 @@ impl Queue {
             let due_at = due_at.saturating_sub(Duration::from_nanos(1));
             self.push(Waiting { due_at, last_due_at: due_at, is_postponed: true, ..waiting });
         }
+    }
+
+    /// Where a prompt that has been admitted is to go. A stream is due at once, but it goes behind any
+    /// prompt that would be in time without it, and would be failed for waiting.
+    pub fn place(&self, forecast: Forecast, new: Waiting) -> Waiting {
+        let (mut work, mut due_at) = (Duration::ZERO, new.due_at);
+        for it in self.timely.values().take_while(|_| new.is_running) {
+            work += it.work;
+            let behind_it = forecast.done_at(work + new.work) + OVERTAKING_MARGIN;
+            if it.fails_at.is_some_and(|at| (forecast.done_at(work)..behind_it).contains(&at)) {
+                due_at = due_at.max(it.due_at + Duration::from_nanos(1));
+            }
+        }
+        Waiting { due_at, ..new }
     }
 
     pub(super) fn work_of(&self, is_counted: impl Fn(&Waiting) -> bool) -> Duration {

@@ -89,6 +89,14 @@ fn logs_are_backed_up_again_when_their_holder_has_restarted_or_is_gone() {
     }
 }
 
+#[test]
+fn a_holder_that_is_late_is_asked_again() {
+    let (from, to) = ([ProcessId(1)].into(), [ProcessId(2)].into());
+    let scenario = long_answers().with(9990..11_500, Harm::Partition { from, to, both_ways: true });
+    let pause = scenario.through(ZoneFailure::Killed).longest_gap();
+    assert!(pause < PAUSE_MAX, "{pause:?}");
+}
+
 /// The model says that an answer ends as it makes the last token. The token itself does not show it.
 #[test]
 fn an_answer_that_ended_unread_just_before_the_loss_does_not_go_on_past_its_end() {

@@ -2,6 +2,7 @@
 //! its set-up and its control panic with other words, so that it cannot fail unseen for another reason.
 
 mod admitted;
+mod begun;
 mod classes;
 mod conversations;
 mod deferrals;

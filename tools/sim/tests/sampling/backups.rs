@@ -22,6 +22,16 @@ impl Fleet {
         [OWNER, DECODE].into_iter().for_each(|it| self.kill(it));
     }
 
+    /// Drains a gateway, and starts it again if it is idle within that time.
+    fn restart_within(&mut self, name: Name, time: Duration) -> bool {
+        self.gateways.get_mut(name).unwrap().drain();
+        let end = self.now + time;
+        while self.now < end && !self.gateways[name].is_idle() {
+            self.run(STEP);
+        }
+        self.gateways[name].is_idle().then(|| self.start(name)).is_some()
+    }
+
     /// Its stream goes on, and clients still reach it.
     fn cut_the_zone_off(&mut self) {
         self.sever(OWNER, TABLE);
@@ -102,6 +112,97 @@ fn an_owner_that_reaches_its_holder_delivers_nothing_beyond_a_backup_that_was_re
     fleet.stalled.clear();
     let first = fleet.read_all(client);
     assert!(fleet.read_all(resume).answer().starts_with(&first.tokens));
+}
+
+#[test]
+fn a_backup_is_used_though_its_zone_is_back_before_the_resume() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    let start = fleet.read(client, 0);
+    [OWNER, DECODE].into_iter().for_each(|it| fleet.start(it));
+    fleet.run(4 * SECOND);
+    fleet.rest(OTHERS[0], &start).answer();
+}
+
+#[test]
+fn a_gateway_that_never_saw_the_lost_one_finds_its_backups() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    fleet.unlist(OWNER);
+    fleet.add("g3@b");
+    fleet.run(SECOND);
+    fleet.rest("g3@b", &start).answer();
+}
+
+#[test]
+fn a_backup_is_found_however_many_gateways_have_joined_since_the_loss() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    for number in 3..43 {
+        fleet.add(format!("g{number}@{}", ["b", "c"][number % 2]).leak());
+    }
+    fleet.run(SECOND);
+    fleet.rest(OTHERS[0], &start).answer();
+}
+
+#[test]
+fn a_resume_waits_for_a_holder_that_is_late() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    fleet.stalled.extend(OTHERS.map(|it| (OTHERS[0], it)));
+    let resume = fleet.resume(OTHERS[0], &start);
+    fleet.run(2 * SECOND);
+    fleet.stalled.clear();
+    fleet.read_all(resume).answer();
+}
+
+#[test]
+fn an_answer_that_waits_for_a_worker_keeps_its_backup_and_gives_it_to_a_new_holder() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    [DECODE, "d1@b"].into_iter().for_each(|it| fleet.kill(it));
+    OTHERS.into_iter().for_each(|it| fleet.start(it));
+    fleet.run(55 * SECOND);
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    fleet.start("d1@b");
+    fleet.run(5 * SECOND);
+    fleet.rest(OTHERS[0], &start).answer();
+}
+
+#[test]
+fn an_answer_that_has_ended_keeps_its_backup_while_it_is_being_read() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    fleet.slow_reader = Some(client);
+    let (start, whole) = (fleet.read(client, 0), fleet.read_all(client).answer());
+    OTHERS.into_iter().for_each(|it| fleet.start(it));
+    fleet.run(55 * SECOND);
+    fleet.kill_the_zone();
+    assert_eq!(fleet.rest(OTHERS[0], &start).answer(), whole);
+}
+
+#[test]
+fn a_draining_holder_leaves_only_once_another_has_its_backups() {
+    for holder in OTHERS {
+        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+        assert!(fleet.restart_within(holder, 6 * SECOND));
+        let start = fleet.read(client, 0);
+        fleet.kill_the_zone();
+        fleet.run(SECOND);
+        fleet.rest(OTHERS[0], &start).answer();
+    }
+}
+
+#[test]
+fn a_draining_holder_stays_for_the_resumes_of_a_lost_zone() {
+    for (holder, other) in [(0, 1), (1, 0)] {
+        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+        let start = fleet.read(client, 0);
+        fleet.kill_the_zone();
+        fleet.restart_within(OTHERS[holder], 29 * SECOND);
+        fleet.rest(OTHERS[other], &start).answer();
+    }
 }
 
 mod known_issues {

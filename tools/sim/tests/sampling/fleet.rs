@@ -52,6 +52,8 @@ pub struct Fleet {
     pub lag_seed: Option<u64>,
     /// A client that never gets to the end of what it has been handed.
     pub slow_reader: Option<ClientId>,
+    /// How far behind with its tokens each new request finds its gateway.
+    pub write_delay: Duration,
     /// A dial to a process that has ended is refused, and does not merely fail.
     pub is_refusing: bool,
     /// How many changes of owner the table has been asked for.
@@ -125,6 +127,7 @@ impl Fleet {
             slow: None,
             lag_seed: None,
             slow_reader: None,
+            write_delay: Duration::ZERO,
             is_refusing: false,
             swaps: 0,
             clients: BTreeMap::new(),
@@ -292,7 +295,7 @@ impl Fleet {
     fn open(&mut self, client: Client) -> ClientId {
         let id = ClientId(self.next_serial());
         let gateway = self.gateways.get_mut(client.gateway).expect("it is running");
-        gateway.handle_request(self.now, id, client.chat.clone(), Duration::ZERO);
+        gateway.handle_request(self.now, id, client.chat.clone(), self.write_delay);
         self.clients.insert(id, client);
         id
     }
@@ -530,6 +533,7 @@ impl Client {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
+            (Update::CatchingUp, _) => unreachable!("no sample is generated again"),
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
             (Update::Tokens(tokens), Some(cursor)) => {
                 let wanted = logprobs_of(&tokens, self.chat.sampling.logprobs_per_token());

@@ -1,6 +1,7 @@
 //! An ID has one sample, made by one model.
 
 mod backups;
+mod begun;
 mod cache_hits;
 mod fleet;
 mod harm;
@@ -32,6 +33,7 @@ const SEEDS: u64 = 100;
 const HARMLESS: TokenId = TokenId(9);
 
 const MISSING: &str = "cannot be found";
+const LOST: &str = "cannot be continued. Ask again with a new ID";
 const MODEL_GONE: &str = "model has changed";
 const HARMFUL: &str = "died or hung";
 
@@ -311,7 +313,7 @@ fn a_retry_whose_log_was_dropped_early_gets_it_from_its_worker_or_an_error() {
     assert_eq!(answers[0], answers[1]);
     fleet.restart_decodes();
     for gateway in ["g0", "g1", "g0"] {
-        fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+        fleet.whole(gateway, &chat()).assert_failed_with(LOST);
     }
 }
 
@@ -441,7 +443,7 @@ fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
     fleet.start("g0");
     fleet.restart_decodes();
     for gateway in ["g0", "g1", "g0"] {
-        fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+        fleet.whole(gateway, &chat()).assert_failed_with(LOST);
     }
 }
 
@@ -470,7 +472,7 @@ fn nor_do_they_speak_for_a_gateway_that_had_tokens() {
     fleet.restart_decodes();
     fleet.run(30 * SECOND);
     for gateway in ["g0", "g1", "g2", "g0"] {
-        fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+        fleet.whole(gateway, &chat()).assert_failed_with(LOST);
     }
 }
 
@@ -485,7 +487,7 @@ fn retries_that_are_refused_do_not_keep_an_id_known() {
         fleet.restart_decodes();
         while fleet.now < ended_at + 58 * SECOND {
             fleet.run(SECOND);
-            fleet.whole("g1", &chat()).assert_failed_with(MISSING);
+            fleet.whole("g1", &chat()).assert_failed_with(LOST);
         }
         fleet.run(4 * SECOND);
         fleet.whole("g1", &last).answer();
@@ -587,7 +589,7 @@ fn an_old_resume_is_refused_when_its_stream_has_left_a_draining_decode() {
     fleet.read(client, 60);
     ["g0", other_decode(first)].into_iter().for_each(|name| fleet.start(name));
     fleet.run(SECOND);
-    fleet.rest("g0", &start).assert_failed_with(MISSING);
+    fleet.rest("g0", &start).assert_failed_with(LOST);
 }
 
 #[test]

@@ -608,7 +608,7 @@ fn a_made_up_id_is_never_sampled_afresh_once_its_maker_is_lost() {
             fleet.run(2 * SECOND);
             if is_its_decode_lost {
                 fleet.restart_decodes();
-                fleet.whole(gateway, &retry).assert_failed_with(MISSING);
+                fleet.whole(gateway, &retry).assert_failed_with(LOST);
             } else {
                 assert_eq!(fleet.whole(gateway, &retry).answer(), answer);
             }
@@ -680,7 +680,7 @@ fn a_retry_is_not_sampled_afresh_while_any_gateway_knows_of_its_answer() {
         let retry = fleet.ask(gateway, &chat());
         fleet.run(2 * STEP);
         fleet.heal();
-        fleet.read_all(retry).assert_failed_with(MISSING);
+        fleet.read_all(retry).assert_failed_with(LOST);
     }
 }
 

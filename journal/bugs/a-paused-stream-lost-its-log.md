@@ -1,0 +1,13 @@
+# A paused stream lost its log
+
+**Found by** independent checks of clients' histories and of a review's leads.
+
+**How it showed.** A batch stream was paused for 70 s, and its gateway was killed. No node had its log. By reading, its backup had gone after 40 s, as had that of an ended answer with a slow reader.
+
+**The cause.** Each kind of pause had its own path. Only that for a tenant's limit, and an ended answer, reminded the decode. Nothing reminded a holder.
+
+**The fix.** [One rule](../../crates/gateway/src/request/reminders.rs): an answer that has begun, and has no running stream, reminds both every 2 s. A holder that lacks the log then asks for it. The limit's own timer is gone.
+
+**The test.** `cargo test -p baton-sim -- paused_for_minutes keeps_its_backup`. All three failed before.
+
+**The cost.** Two small messages every 2 s for each answer that waits, where some had one every 30 s.

@@ -1,0 +1,36 @@
+//! An answer that has begun goes on wherever it can, and is no new request there.
+
+use super::*;
+
+#[test]
+fn the_resume_of_a_stream_that_its_gateway_ended_is_not_refused_as_new() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.gateways.get_mut("g0").unwrap().stop_serving(fleet.now);
+    let start = fleet.read_all(client);
+    fleet.write_delay = SECOND;
+    fleet.rest("g1", &start).answer();
+}
+
+/// Only one other decode of a grid has its weights. Some of those tried are in no row of its gateway.
+#[test]
+fn a_stream_goes_on_wherever_in_a_grid_its_weights_still_run() {
+    let decodes = Vec::from_iter((0..72).map(|it| &*format!("d{it}").leak()));
+    let nodes = [&["g0", "g1", "g2", "p0", "p1"], &*decodes].concat();
+    for spare in 0..8 {
+        let mut fleet = Fleet::new(&nodes);
+        fleet.is_refusing = true;
+        let client = fleet.ask("g0", &Chat { max_tokens: 600, ..chat() });
+        fleet.read(client, 10);
+        let home = fleet.busy_decode();
+        let others = decodes.iter().filter(|&&it| it != home).enumerate();
+        for (_, name) in others.filter(|&(place, _)| place != spare) {
+            fleet.start_worker(name, Vllm::with_weights(1));
+        }
+        fleet.start_worker("p1", Vllm::with_weights(1));
+        fleet.run(3 * SECOND);
+        fleet.kill(home);
+        fleet.read_all(client).answer();
+    }
+}
