@@ -39,8 +39,14 @@ async def storm(record, fleet, v, seed, flags, roles=(), nics=(), seconds=80, dr
 WIDE, SMALL = "--gateways 3 --prefill 2 --decode 3 --pages 4000", "--gateways 2 --prefill 2 --decode 2 --pages 1000"
 FULL = dict(nics=load.NIC_FAULTS, rate=60, words=(200, 1500), answer=(5, 60))
 RACE = dict(nics=["delay-writes --up-to 300ms", "hold-writes"], seconds=30, rate=60, words=(200, 800), answer=(5, 60))
+WORKERS = dict(roles=("prefill", "decode", "nic"), nics=load.NIC_FAULTS, rate=40, seconds=100)
+INSTANT = dict(roles=("gateway", "prefill", "decode", "nic"), nics=load.NIC_FAULTS, rate=100, seconds=60, answer=(1, 300))
 LARGE = dict(roles=("gateway", "prefill", "decode", "nic"), nics=load.NIC_FAULTS, rate=10, seconds=70, words=(1, 600))
 PROBES = {
+    "workers-revoke": partial(storm, flags=WIDE, **WORKERS),
+    "workers-drain": partial(storm, flags=f"{WIDE} --fence drain", **WORKERS),
+    "lost-gateways": partial(storm, flags=WIDE, roles=("gateway",), rate=40, seconds=100),
+    "instant-storm": partial(storm, flags=f"{SMALL} --profile instant", **INSTANT),
     "default-drains": partial(storm, flags=WIDE, roles=("gateway", "prefill", "decode"), drain={}, rate=20, seconds=100),
     "forged-members": insider.forged_members,
     "full-revoke": partial(storm, flags=SMALL, **FULL),
@@ -70,6 +76,7 @@ PROBES = {
     "stages": survival.stages,
     "replay-flood": hogs.replays,
     "takeovers": hogs.takeovers,
+    "adopted": survival.adopted,
     "flushed-logs": survival.flushed_logs,
     "late-reader": survival.late_reader,
     "slow-prefill": survival.slow_prefill,
@@ -98,7 +105,7 @@ SABOTAGE = {
     "sabotage-no-fence": partial(storm, flags=f"{SMALL} --sabotage no-fence", **RACE),
 }
 # These fleets have capacity to spare, so `busy` needs a fault to explain it.
-ROOMY = {"forged-members", "lost-tables", "default-drains", "intruder", "bad-links", "limping", "brief-freezes", "flipped-pools", "new-gateway"}
+ROOMY = {"lost-gateways", "forged-members", "lost-tables", "default-drains", "intruder", "bad-links", "limping", "brief-freezes", "flipped-pools", "new-gateway"}
 # These take several cores, and so wait for the rest to end.
 GREEDY = {"lost-hosts", "reconnects", "pesterers", "long-heads", "saturated", "saturated-threads", "saturated-own"}
 

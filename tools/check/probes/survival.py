@@ -33,6 +33,28 @@ async def begin(p, count=8, tokens=300, read=250):
     return calls, tasks
 
 
+async def adopted(record, fleet, v, seed):
+    """No token is made twice: after a kill, 28 s after one, after a move, or beside a frozen gateway."""
+    await fleet.up("--gateways 3 --decode 2")
+    p = Probe(record, fleet, v)
+    for what, wait_s, first in ("at once", 0, None), ("28 s after a kill", 28, None), ("of streams that had moved", 0, "drain"):
+        calls, tasks = await begin(p, read=100 if first else 250)
+        if first:
+            await fleet.hurt(first, "decode", 0)
+            await asyncio.sleep(1)
+        killed = now()
+        await asyncio.gather(fleet.hurt("kill", "gateway", 0), *tasks)
+        await asyncio.sleep(killed + wait_s - now())
+        await resumed_in_place(p, what, calls, p.b)
+        await asyncio.sleep(2)
+
+    calls, tasks = await begin(p)
+    frozen = asyncio.create_task(fleet.hurt("freeze", "gateway", 0, 8))
+    await asyncio.sleep(0.1)
+    await resumed_in_place(p, "beside a frozen gateway", calls, p.b)
+    await asyncio.gather(frozen, *tasks)
+
+
 async def flushed_logs(record, fleet, v, seed):
     """A gateway dies, and another tenant's requests end before its clients come back."""
     await fleet.up("--gateways 2 --decode 1")
