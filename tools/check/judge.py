@@ -9,14 +9,15 @@ from types import SimpleNamespace
 import lies
 from bills import Bills
 from company import Company
+from excuses import Excuses
 from model import WIDTH, versions
-from table import NEW_TABLE, SETTLE, Table, touches
+from samples import Samples
+from table import MEMORY, NEW_TABLE, SETTLE, Table, touches
 
 PROMPT = 0.2  # P2
 REFUSAL = 0.15  # I2
 SILENCE = 10  # A9
 RECOVERY = 10  # F3: how long a fault may be felt after it has healed
-MEMORY = 59.5  # C3 and R3, less the time on the wire
 STATUSES = {"invalid_request": 400, "invalid_api_key": 401, "conflict": 409, "superseded": 409, "too_large": 413, "busy": 429,
             "cancelled": 499, "integrity": 500, "unavailable": 503, "timeout": 504}
 REFUSALS = ("busy", "unavailable")
@@ -33,7 +34,7 @@ def overlap(start, end, other_start, other_end):
 
 
 class Judge:
-    """`checked` counts the cases of each promise, `broken` describes those that broke it, and `void` counts timings that the control spoiled."""
+    """`checked` counts the cases of each promise, `broken` describes those that broke it, `known` counts those that are a known issue, and `void` counts timings that the control spoiled."""
 
     def __init__(self, records, answers=None):
         self.of = defaultdict(list)
@@ -43,6 +44,7 @@ class Judge:
         self.gateways, self.replicas = ({name for name, role in self.fleet.nodes.items() if role == wanted} for wanted in ("gateway", "ids"))
         self.workers = set(self.fleet.nodes) - self.gateways - self.replicas
         self.checked, self.broken, self.void, self.figures = Counter(), defaultdict(list), Counter(), Counter()
+        self.known = defaultdict(Counter)
         self.stalls = [stall for stall in self.of["stall"] if stall.end - stall.start > 0.05]
         self.lives = defaultdict(list)
         for life in self.of["life"]:
@@ -60,6 +62,7 @@ class Judge:
             for life in (life for node in fault.nodes for life in self.lives[node] if fault.start <= life.start <= fault.end and fault.kind != "cut"):
                 fault.end = max(fault.end, min(life.end, life.ready_at, self.of["healed"][0].at))
         self.table = Table(self)
+        self.samples, self.excuses = Samples(self.table), Excuses(self)
         seeds = {v.model: sorted({other.seed for other in self.of["version"] if other.model == v.model}) for v in self.of["version"]}
         self.answers = answers or {body.body: versions(body.route, body.text, seeds) for body in self.of["body"]}
         self.answer_of_event, self.company = {}, Company(self)
@@ -80,6 +83,7 @@ class Judge:
         for cancel in self.cancels:
             self.cancel(cancel)
         self.duplicates()
+        self.nothing_is_lost()
         self.busy_in_time()
         self.cached_tokens()
         self.host_memory()
@@ -95,6 +99,8 @@ class Judge:
     def version(self, c):
         """A resume belongs to the version of the model that gave its event, and any other connection to the one that it begins like."""
         answers = self.answers[c.body]
+        if self.fleet.sampled:
+            return self.samples.of(c, self.routes[c.body], answers[0].body)
         if len(answers) == 1:
             return answers[0]
         got = "".join(event[2] for event in c.texts[:2])
@@ -108,17 +114,17 @@ class Judge:
     def digest(self, c):
         c.kinds = [event[1] for event in c.events]
         c.texts = [event for event in c.events if event[1] == "text"]
+        c.over = min([c.end] + [event[0] for event in c.events if event[1] in ("error", "done")])
+        c.key = (c.tenant, c.id or c.headers.get("x-request-id") or c.conn)
+        c.paused = getattr(c, "paused", None)
         c.answer = self.version(c)
         c.is_stream, c.model = c.answer.body["stream"], c.answer.body.get("model", "baton-fake")
         c.is_batch = c.has_batch_key or c.answer.body.get("service_tier") == "flex"
         error = next((event for event in c.events if event[1] == "error"), None)
         c.code, c.message = error[2:4] if error else (None, "")
         c.is_done, c.is_over_limit = "done" in c.kinds, "tokens a minute" in c.message
-        c.over = min([c.end] + [event[0] for event in c.events if event[1] in ("error", "done")])
-        c.key = (c.tenant, c.id or c.headers.get("x-request-id") or c.conn)
         c.is_made_up = str(c.key[1]).startswith("req-")
         c.is_hog = c.tenant.startswith("hog")
-        c.paused = getattr(c, "paused", None)
         c.life = self.life(c.gateway, c.head or c.sent)
         self.by_id[c.key].append(c)
         self.figures["connections"] += 1
@@ -127,20 +133,23 @@ class Judge:
 
     # Verdicts
 
-    def check(self, promise, is_kept, at, describe):
+    def check(self, promise, is_kept, at, describe, issue=lambda: None):
+        """`issue` returns the known issue, if any, of which a failure is a case."""
         self.checked[promise] += 1
-        if not is_kept:
+        if not is_kept and (ground := issue()):
+            self.known[ground.words][promise] += 1
+        elif not is_kept:
             near = ", ".join(map(self.name_fault, self.near(at - 3, at, 0)[:6]))
             self.broken[promise].append(f"at {at:.3f}: {describe()}" + (f" [faults: {near}]" if near else ""))
         return is_kept
 
-    def in_time(self, promise, start, limit, end, describe):
+    def in_time(self, promise, start, limit, end, describe, issue=lambda: None):
         """A late timing is void if the control was late too, unless that is far from explaining it."""
         stalled = [s.end - s.start for s in self.stalls if s.start < min(end, limit + 1) + 0.1 and s.end > start - 0.1]
         if end > limit and stalled and end - limit < 1 + sum(stalled):
             self.void[promise] += 1
         else:
-            self.check(promise, end <= limit, start, describe)
+            self.check(promise, end <= limit, start, describe, issue)
 
     @staticmethod
     def name_fault(f):
@@ -156,6 +165,10 @@ class Judge:
 
     def life(self, node, at):
         return next((life for life in self.lives[node] if life.start <= at <= life.end), None)
+
+    def twins(self, c):
+        """The connections with its ID and its body, itself among them."""
+        return [o for o in self.by_id[c.key] if o.body == c.body]
 
     def near(self, start, end, recovery=RECOVERY):
         return [f for f in self.faults if f.start <= end and f.end + (2 if f.kind == "start" and recovery else recovery) >= start]
@@ -203,13 +216,18 @@ class Judge:
             at += len(text)
             if id:
                 self.places.setdefault((c.body, id), at)
-        got, whole = "".join(event[2] for event in c.texts), answer.reach(at).text
+        got = "".join(event[2] for event in c.texts)
+        if self.fleet.sampled:
+            answer.witness(start, got)
+        whole = answer.reach(at).text
         if c.status != 200:
             return
         is_right = got == whole[start:at]
         words = set(answer.reach(at + 7000).text.split()) if not is_right else ()
         wrong = lambda: f"{self.name(c)} from token {start // WIDTH}: " + next(
             f"{got[i:i + 28]!r} in place of {whole[start + i:start + i + 28]!r}" for i in range(0, len(got), WIDTH) if got[i:i + WIDTH] != whole[start + i:start + i + WIDTH])
+        if not is_right and self.excuses.two_ends(c):
+            return self.check("R1", False, c.over, wrong, lambda: self.excuses.two_ends(c))
         self.check("P1", is_right or all(word in words for word in got.split()), c.over, wrong)
         if self.fleet.models:
             self.check("N1" if len(self.answers[c.body]) == 1 else "N2", is_right, c.over, wrong)
@@ -310,7 +328,8 @@ class Judge:
             elif promise and c.code in REFUSALS and c.status != 200 and self.is_stalled(c.sent, c.over):
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
-                self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need")
+                self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
+                           lambda: self.excuses.lost_with_its_zone(c))
 
     def refused_in_time(self, c):
         """I2. A request that was on its way as the table was lost may have been admitted, and then has P5's limit."""
@@ -506,6 +525,12 @@ class Judge:
             if len(twins) > 1 and any(a.sent <= b.sent < a.over for a, b in itertools.pairwise(twins)):
                 self.check("R2", not all(c.code == "superseded" for c in twins), twins[0].sent, lambda: f"{self.name(twins[0])}: no duplicate completed")
 
+    def nothing_is_lost(self) -> None:
+        """S1. A client that keeps trying gets all of its answer, unless the run ends as it is reading."""
+        last = {insisted.conn for insisted in self.of["insisted"]}
+        for c in (c for c in self.conns if c.conn in last):
+            self.check("S1", not c.code, c.sent, lambda: f"an answer was lost: {self.name(c)} was its last of {len(self.twins(c))} tries", lambda: self.excuses.lost_with_its_zone(c))
+
     def busy_in_time(self):
         refused = [c for c in self.conns if c.code == "busy" and not self.is_away(c.gateway, c.sent, c.over) and not self.is_stalled(c.sent, c.over)]
         late = [c for c in refused if c.over - c.sent > 2]
@@ -631,7 +656,7 @@ class Judge:
         idle, end, last = self.of["idle"][0].at, self.of["end"][0].at, {}
         for s in self.of["sample"]:
             before, last[s.node] = last.get(s.node), s
-            if s.node not in self.workers:
+            if s.node not in self.workers or self.fleet.sampled:
                 continue
             self.check("M1", sum(s.pages.values()) == self.fleet.pages, s.at, lambda: f"{s.node} has {s.pages}")
             used = sum(s.pages[state] for state in ("receiving", "live", "quarantined"))
@@ -653,7 +678,7 @@ class Judge:
                 continue
             held = {gauge: getattr(s, gauge) for gauge in HELD if getattr(s, gauge, 0)}
             self.check("C6", not held, s.at, lambda: f"{name} has {held}, {s.at - idle:.0f} s after the last client left")
-            if name not in self.workers:
+            if name not in self.workers or self.fleet.sampled:
                 continue
             for promise in ["P3"] + ["F11"] * any(f.kind == "nic" and name in f.nodes for f in self.faults):
                 is_back = not any(s.pages[state] for state in ("receiving", "live", "quarantined"))
@@ -666,4 +691,4 @@ if __name__ == "__main__":
     records = load(sys.argv[1])
     judge = Judge(records)
     caught = lies.try_all(records, judge, Judge) if "--lies" in sys.argv else {}
-    json.dump({"checked": judge.checked, "broken": judge.broken, "void": judge.void, "figures": judge.figures, "lies": caught}, sys.stdout)
+    json.dump({"checked": judge.checked, "broken": judge.broken, "known": judge.known, "void": judge.void, "figures": judge.figures, "lies": caught}, sys.stdout)

@@ -1,8 +1,12 @@
 """Proof that the judge can fail: each lie is put into a true history, and must break its promise once more than the truth does."""
 import copy
 import math
+from collections.abc import Iterator
+from typing import Any
 
+import sampler
 from model import Answer
+from samples import Sample
 
 KINDS = {"at": ["sample", "table"], "sent": ["cancel"]}  # The kinds of record that a time may pick out.
 
@@ -252,10 +256,38 @@ def lies_of_the_table(judge, fail, serve, delay):
     yield "a gateway that exits with a good lease", "F5", ("type", "life"), lambda record: record.update(how="died", code=1) if record["node"] in judge.gateways and record["end"] is None else None
 
 
+def lies_of_samples(judge: Any) -> Iterator[tuple]:
+    def conn(wanted):
+        return next((("conn", c.conn) for c in judge.conns if c.is_stream and len(c.texts) > 9 and not judge.excuses.zones_that_held(c) and wanted(c)), None)
+
+    def redraw(first):
+        """From that event on, it has another sample of its prompt."""
+        def change(record):
+            c = next(c for c in judge.conns if c.conn == record["conn"])
+            other, at = Sample(judge.routes[c.body], c.answer.body), c.start
+            while not other.finish:
+                other.witness(len(other.text), sampler.word(other.state % sampler.CHECKS))
+            for index, event in enumerate(event for event in record.get("events", ()) if event[1] == "text"):
+                start, at = at, at + len(event[2])
+                event[2] = other.text[start:at] if index >= first else event[2]
+        return change
+
+    def lose(record):
+        if record["type"] == "conn":
+            record.update(status=503, events=[[record["end"], "error", "unavailable", "", ["code", "message", "param", "type"]]])
+
+    is_retry = lambda c: any(o.conn < c.conn and o.texts and o.answer is c.answer for o in judge.twins(c))
+    last = {insisted.conn for insisted in judge.of["insisted"]}
+    yield "two samples that are spliced in one stream", "P4", conn(lambda c: len(judge.twins(c)) == 1), redraw(5)
+    yield "a resume from another sample", "R1", conn(lambda c: c.after), redraw(0)
+    yield "an ID with two whole texts", "R1", conn(lambda c: not c.after and is_retry(c)), redraw(0)
+    yield "an answer that is lost beside a fault", "S1", conn(lambda c: c.conn in last and is_retry(c) and judge.near(c.sent, c.head)), lose
+
+
 def try_all(records, truth, judge):
     """Whether each lie was caught, or None if this history has no place for it."""
     caught = {}
-    for lie, promise, target, change in lies(truth):
+    for lie, promise, target, change in (lies_of_samples if truth.fleet.sampled else lies)(truth):
         caught[lie] = None
         if target:
             field, value = target

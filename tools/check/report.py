@@ -3,6 +3,7 @@ import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from grounds import Ground
 from probes.judge import TOPICS
 
 PROMISES = Path(__file__).resolve().parents[2] / "docs/promises.md"
@@ -16,16 +17,20 @@ def is_void(figures):
 class Report:
     def __init__(self, examples):
         self.examples, self.checked, self.void, self.totals = examples, Counter(), Counter(), Counter()
+        self.known = Counter()
         self.broken, self.lies, self.failed, self.unproven = defaultdict(Counter), defaultdict(list), [], []
 
     def add(self, label, verdict):
         """Returns whether that run kept every promise."""
-        state = "BROKE " + " ".join(sorted(verdict["broken"])) if verdict["broken"] else "kept"
+        state = "BROKE " + " ".join(sorted(verdict["broken"])) if verdict["broken"] else "kept" + ", but for known issues" * bool(verdict.get("known"))
         lines = [f"{label}: {state}" + " (over 5% of its seconds were void)" * is_void(verdict["figures"]),
                  "    " + ", ".join(f"{name} {value:,}" if isinstance(value, int) else f"{name} {value}" for name, value in verdict["figures"].items() if value)]
         for promise, cases in sorted(verdict["broken"].items()):
             self.broken[promise][label] = len(cases)
             lines += [f"    {promise} ({len(cases)}) {case}" for case in cases[:self.examples]]
+        for issue, promises in verdict.get("known", {}).items():
+            self.known.update(promises)
+            lines.append(f"    known issue, {issue}: " + ", ".join(f"{promise} ({count})" for promise, count in promises.items()))
         print("\n".join(lines), flush=True)
         self.checked.update(verdict["checked"])
         self.void.update(verdict["void"])
@@ -47,7 +52,7 @@ class Report:
         print()
         for promise in filter(self.checked.get, listed + sorted(set(self.checked) - set(listed))):
             where = ", ".join(f"{label} ({count})" for label, count in self.broken.get(promise, {}).items())
-            print(f"{promise:9} {'BROKEN' if where else 'kept':6} {self.checked[promise]:9,} checks" + f", {self.void[promise]} void" * bool(self.void[promise])
+            print(f"{promise:9} {'BROKEN' if where else 'known' if self.known[promise] else 'kept':6} {self.checked[promise]:9,} checks" + f", {self.void[promise]} void" * bool(self.void[promise])
                   + f" ({TOPICS.get(promise)})" * (promise in TOPICS) + f": {where}" * bool(where))
         print("not checked:", " ".join(promise for promise in listed if not self.checked[promise]))
         print(", ".join(f"{value:,} {name}" for name, value in self.totals.items() if value))
@@ -60,6 +65,8 @@ class Report:
         if self.lies:
             print(f"{len(self.lies) - len(missed) - len(untold)} of {len(self.lies)} kinds of lie were always caught",
                   *(f"missed: {lie}" for lie in missed), *(f"no history had a place for: {lie}" for lie in untold), sep="\n    ")
+        for ground in (ground for ground in Ground.ALL if not ground):
+            print(f"docs/{ground.page} no longer has the words {ground.words!r}, so their excuse is off: delete it from grounds.py")
         if self.failed:
             print("failed:", *self.failed)
         unproven = self.unproven + ["the timings, since the control was late in over 5% of seconds"] * is_void(self.totals)

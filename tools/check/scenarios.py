@@ -59,7 +59,7 @@ class Nemesis:
         node, f, down = self.random.choice(free), self.fleet, self.random.choice([0, 0.05, self.length()])
         faults = [lambda: f.kill(node, down)] * 2 + [lambda: f.freeze(node, self.length(), self.random.random() < 0.5)] * 2
         faults += [lambda: f.drain(node, down), lambda: f.lose_power(node, down), lambda: f.freeze(node, self.length(), then_kill=down / 4)]
-        if node in f.workers:
+        if node in f.workers and not f.sampled:
             faults += [lambda: f.break_nic(node, self.random.choice(["kill", "freeze"]))]
         node.is_taken = True
         await self.random.choice(faults)()
@@ -268,15 +268,19 @@ async def stops(w, f, nemesis):
         stop = [text[at:at + w.random.choice([8, 30, 200])] + w.random.choice(["", "!", "!"]) for at in starts]
         request = Request(w, plain.tenant, plain.route, {**plain.body, "stop": stop}, None)
         c = w.send(request)
+        firsts.append(c)
         if w.random.random() < 0.4 and await w.later(w.random.uniform(0.2, 3)) and request.id:
             if await w.cancel(request, name=w.random.choice([None, c.answer_id])) == 200:
                 await w.send(request, after=c.last_id)
         else:
             await w.finish(request, c)
 
-    load = w.spawn(w.load(25, mix={stopper: 1}))
+    firsts, load = [], w.spawn(w.load(25, mix={stopper: 1}))
     await nemesis.run(60, (1, lambda: f.drain(w.random.choice(f.decode))), (4, nemesis.gateway), (2, nemesis.writes))
+    await f.kill(f.gateways[0])
     load.cancel()
+    endings = {c.code or ("done" if c.is_done else c.how) for c in firsts}
+    assert endings >= {"done", "cancelled", "broken"}, f"the run proves nothing, since its streams ended only as {endings}"
 
 
 @scenario(rate=5, traffic=dict(prompt=50, answer=30, longest=400, endless=200, histories=(300, 1200)),
@@ -964,6 +968,37 @@ async def crowd(w, f, nemesis):
     with f.fault("overload", []):
         command = [sys.executable, Path(__file__).with_name("crowd.py"), f.gateways[0].ip, key_of("hog"), "1500", "20"]
         await asyncio.gather(*(asyncio.to_thread(subprocess.run, command) for _ in range(3)))
+
+
+SAMPLING = dict(rate=12, traffic=dict(answer=40, longest=1000, mix=dict(World.MIX, insister=60)), sampled=True, zones=3, replicas=5, prefill=3, decode=6)
+
+
+@scenario(**SAMPLING, gateways=[3, 6])
+async def sampled(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The engine samples. Gateways and workers are killed, frozen, drained and cut off, one at a time."""
+    async def rest_after_one() -> None:
+        await w.random.choice([nemesis.gateway, nemesis.gateway, nemesis.worker, nemesis.isolate])()
+        await asyncio.sleep(3)
+
+    await asyncio.sleep(8)
+    await f.kill(f.gateways[0], 3)
+    await nemesis.run(50, (2, rest_after_one))
+
+
+@scenario(**SAMPLING, gateways=[3, 6])
+async def long_sampled_zones(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The engine samples. One zone is killed or loses power, and another is cut off or frozen. Clients keep trying for over a minute."""
+    for hows in (("kill", "power"), ("cut", "freeze", "one-way")):
+        await asyncio.sleep(16)
+        await f.lose_zone(w.random.choice(f.zones), w.random.choice(hows), 16)
+
+
+@scenario(**SAMPLING, gateways=[3, 6], backups=True)
+async def sampled_backups(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The engine samples, and its answers have backups. One zone is back within a second, one stays away, and one is cut off."""
+    for how, seconds in (("kill", 0.3), (w.random.choice(["kill", "power"]), 12), (w.random.choice(["cut", "freeze"]), 12)):
+        await asyncio.sleep(16)
+        await f.lose_zone(w.random.choice(f.zones), how, seconds)
 
 
 async def record(name, seed, baton, directory, stretch, *worker_flags):

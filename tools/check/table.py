@@ -5,6 +5,7 @@ from collections import defaultdict
 
 MOMENT = 0.2  # What the loss of a minority of the replicas may cost.
 SETTLE = 3  # How long links may take to come back after a fault has healed.
+MEMORY = 59.5  # C3 and R3, less the time on the wire
 NEW_TABLE = 61  # How long a new table refuses clients' own IDs.
 RENEWAL = 1  # A gateway's last renewal may be this much older than its silence.
 LOSSES = ("kill", "power", "drain")
