@@ -265,6 +265,16 @@ fn a_miss_is_charged_to_the_second_in_which_its_stream_paused_or_broke() {
 }
 
 #[test]
+fn only_a_silent_request_is_unfinished_when_the_run_ends() {
+    let mut score = Score::new(ms(0)..ms(1000));
+    score.add(&Stage::plain().tokens(0..10).wait(30).end(Outcome::Open));
+    assert_eq!((score.streaming, score.unfinished), (1, 0));
+    score.add(&Stage::plain().tokens(0..10).wait(501).end(Outcome::Open));
+    score.add(&Stage::plain().wait(30).end(Outcome::Open));
+    assert_eq!((score.streaming, score.unfinished), (1, 2));
+}
+
+#[test]
 fn a_batch_request_is_scored_apart_and_a_refusal_does_not_hide_its_failure() {
     let refused = || Stage::plain().duplicate(Outcome::Error(ErrorCode::Busy));
     let paused = refused().tokens(0..10).wait(9000).tokens(10..20).end(SUCCESS);

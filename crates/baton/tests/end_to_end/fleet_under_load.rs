@@ -114,7 +114,9 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         // If the clients sent late, they were short of processor time themselves.
         score.lateness.max(),
     );
-    assert!(score.complete > 0 && score.failed.is_empty() && score.unfinished == 0);
+    assert!(
+        score.complete > 0 && score.failed.is_empty() && score.streaming + score.unfinished == 0
+    );
     assert_eq!(checker.wrong(), 0, "{:?}", checker.examples);
     if is_full_length() {
         checker.verdicts().iter().for_each(|verdict| println!("{verdict}"));

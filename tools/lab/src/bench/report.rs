@@ -35,6 +35,7 @@ pub struct Report<'a> {
     complete: u64,
     busy: u64,
     ended_early: u64,
+    streaming: u64,
     unfinished: u64,
     failed: &'a BTreeMap<String, u64>,
     /// Streams with a wrong token, over the whole run.
@@ -166,6 +167,7 @@ impl<'a> Report<'a> {
             complete: score.complete,
             busy: score.busy,
             ended_early: score.ended_early,
+            streaming: score.streaming,
             unfinished: score.unfinished,
             failed: &score.failed,
             wrong: checker.wrong(),
@@ -310,7 +312,7 @@ impl fmt::Display for Report<'_> {
 
 impl Report<'_> {
     fn print_service(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, requests, complete, busy, ended_early, unfinished, .. } = self;
+        let Self { seed, requests, complete, busy, ended_early, streaming, unfinished, .. } = self;
         let mut row = |name: &str, text| row(formatter, name, text);
         let [from, to] = self.scored_s;
         row("run", format!("seed {seed}, scored from {from} s to {to} s"))?;
@@ -318,7 +320,10 @@ impl Report<'_> {
             row("shards", format!("{} of {}", self.shards, self.shard_count))?;
         }
         let fates = format!("{complete} complete, {ended_early} ended early, {busy} busy");
-        row("requests", format!("{requests}: {fates}, {unfinished} unfinished"))?;
+        row(
+            "requests",
+            format!("{requests}: {fates}, {streaming} still streaming, {unfinished} unfinished"),
+        )?;
         for (outcome, count) in self.failed {
             row("failed", format!("{count}: {outcome}"))?;
         }
