@@ -2,8 +2,11 @@
 import bisect
 import functools
 import itertools
+from types import SimpleNamespace
 
+import grounds
 from model import WIDTH
+from table import SETTLE
 
 ZONE_PAUSE = 3  # Z3
 ZONE_RECOVERY = 10  # Z4
@@ -62,23 +65,29 @@ class Company:
         """Was the loss of that zone the only fault?"""
         return all(abs(f.start - loss.start) < 1 and all(self.fleet.zones.get(node) == loss.zone for node in f.nodes) for f in self.judge.near(start, end))
 
+    def may_lack_room(self, c: SimpleNamespace, loss: SimpleNamespace) -> bool:
+        """Are the pools full, or have its weights no pair of workers in the other zones?"""
+        lives = [self.judge.life(node, loss.start) for node, model in self.fleet.models.items() if model == c.model and self.fleet.zones[node] != loss.zone]
+        stages = {self.fleet.nodes[life.node] for life in lives if life and life.seed == c.answer.seed}
+        return bool(grounds.NO_ROOM and (getattr(self.fleet, "full", False) or self.fleet.models and len(stages) < 2))
+
     def lost_zone(self, loss):
         """Z3 and Z4, at the gateways of the other zones."""
         judge = self.judge
-        for c in judge.conns if not self.fleet.models else ():
-            if self.fleet.zones[c.gateway] == loss.zone or c.over < loss.start or c.sent > loss.end + ZONE_RECOVERY:
+        for c in judge.conns:
+            if self.fleet.zones[c.gateway] == loss.zone or c.over < loss.start or c.sent > loss.end + ZONE_RECOVERY or self.may_lack_room(c, loss):
                 continue
-            if c.after and any(self.fleet.zones[o.gateway] == loss.zone and o.texts and o.texts[-1][0] > loss.start + 0.5 for o in judge.by_id[c.key]):
-                continue  # Its client read on in a zone that was cut off. No other zone can have those tokens.
             times = [c.sent] * bool(c.after and c.status == 200) + [event[0] for event in c.texts] + [c.over]
             for a, b in itertools.pairwise(times) if c.is_stream and not c.paused and not c.answer.stops else ():
                 if b - a > 0.2 and b > loss.start and self.is_only(loss, min(a, judge.by_id[c.key][0].sent), b) and not self.is_paused_for_limit(c, b):
                     judge.figures["longest pause for a zone, ms"] = max(judge.figures["longest pause for a zone, ms"], round(1000 * (b - a)))
-                    judge.in_time("Z3", a, a + ZONE_PAUSE, b, lambda: f"{judge.name(c)} paused from {a:.3f} for {b - a:.3f} s")
+                    judge.in_time("Z3", a, a + ZONE_PAUSE, b, lambda: f"{judge.name(c)} paused from {a:.3f} for {b - a:.3f} s",
+                                  lambda: a == c.sent and judge.excuses.read_on_in_a_lost_zone(c, loss, b - a - ZONE_PAUSE))
             is_due = c.sent > loss.start + (ZONE_PAUSE if c.after else ZONE_RECOVERY) and self.is_only(loss, judge.by_id[c.key][0].sent, c.head or c.over)
-            if is_due and c.status in (200, 429, 503) and not judge.table.may_refuse(c) and not judge.is_stalled(c.sent, c.head):
+            if is_due and c.status in (200, 429, 503) and not c.is_over_limit and not judge.table.may_refuse(c) and not judge.is_stalled(c.sent, c.head):
                 self.check("I7" if judge.is_unheard_of(c) else "Z4", c.status == 200, c.sent,
-                           lambda: f"{judge.name(c)} was refused {c.sent - loss.start:.1f} s after {loss.zone} was lost ({loss.how})", lambda: judge.excuses.lost_with_its_zone(c))
+                           lambda: f"{judge.name(c)} was refused {c.sent - loss.start:.1f} s after {loss.zone} was lost ({loss.how})",
+                           lambda: judge.excuses.known_refusal(c))
 
     def weights(self):
         """B4, once the overload has lasted for 15 s."""
@@ -104,7 +113,14 @@ class Company:
     def is_paused_for_limit(self, c, end):
         """Was its tenant over its limit until the pause ended? Gateways count by seconds, and hear of each other within 4."""
         limit = self.fleet.limits.get(c.tenant)
-        return bool(limit) and sum(tokens for time, tokens in self.spent(c.tenant) if end - 65 <= time <= end) >= limit
+        return bool(limit and grounds.LIMIT_PAUSES) and sum(tokens for time, tokens in self.spent(c.tenant) if end - 65 <= time <= end) >= 1.05 * limit
+
+    def all_reach_one_replica(self, start: float, end: float) -> bool:
+        """L1 binds gateways "while they can reach one replica"."""
+        judge = self.judge
+        cuts = lambda a, b: [f for f in judge.near(a, b, SETTLE) if f.kind == "cut"]
+        is_shared = lambda faults, replica: all(judge.table.are_linked(faults, gateway, replica) for gateway in judge.gateways)
+        return all(any(is_shared(cuts(f.start, f.start), replica) for replica in judge.replicas) for f in cuts(start, end))
 
     def limits(self):
         judge = self.judge
@@ -117,9 +133,7 @@ class Company:
                 continue
             times, sums = [time for time, _ in uses], [0, *itertools.accumulate(tokens for _, tokens in uses)]
             used = lambda start, end: sums[bisect.bisect(times, end)] - sums[bisect.bisect_left(times, start)]
-            # A gateway that is cut off from the replicas keeps the limit alone.
-            is_shared = lambda start: not any(f.kind == "cut" and f.replicas for f in judge.near(start, start + 60))
-            if minutes := [(used(start, start + 60), start) for start in range(int(times[-1])) if is_shared(start)]:
+            if minutes := [(used(start, start + 60), start) for start in range(int(times[-1])) if self.all_reach_one_replica(start, start + 60)]:
                 most, start = max(minutes)
                 judge.figures["fullest minute, % of its limit"] = max(judge.figures["fullest minute, % of its limit"], round(100 * most / limit))
                 self.check("L1", most <= 1.2 * limit, start, lambda: f"{tenant} got {most} tokens in a minute, with a limit of {limit}")

@@ -2,6 +2,7 @@
 
 A method that is named for a known issue returns that issue's ground if the case is one of it.
 """
+import math
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
@@ -9,17 +10,85 @@ import grounds
 import sampler
 from grounds import Ground
 from model import WIDTH
-from table import SETTLE
+from table import NEW_TABLE, SETTLE, touches
 
 if TYPE_CHECKING:
     from judge import Judge
+
+PATIENCE = 59  # How long a stream must have waited before it is given up.
+STEP = 0.05  # The most that a token may take, on average.
 
 
 class Excuses:
     def __init__(self, judge: "Judge") -> None:
         self.judge, self.fleet, self.table = judge, judge.fleet, judge.table
 
+    # What the promises allow
+
+    def may_fail_in_mid_answer(self, c: SimpleNamespace, drain: SimpleNamespace | None) -> bool:
+        """At a gateway that was not killed. `drain` is its drain, if it had one."""
+        limit = drain.start + self.fleet.drain_timeout if drain else math.inf
+        return bool(grounds.DRAIN_ENDS and (c.over > limit or c.paused and c.paused[1] > limit - 1)
+                    or grounds.UNREAD and c.paused and c.over > c.paused[0] + PATIENCE and self.judge.is_away(c.gateway, c.sent, c.end)
+                    or grounds.LEASE_ENDS and self.table.may_have_lost_its_lease(c.gateway, min(c.over, c.life.end))
+                    or grounds.CANNOT_MOVE and self.cannot_move(c)
+                    or grounds.ISOLATED and self.is_isolated(c)
+                    or grounds.VERSION_GONE and "model has changed" in c.message and self.judge.company.has_lost_its_version(c))
+
+    def cannot_move(self, c: SimpleNamespace) -> bool:
+        """Had it waited a minute for a worker, with no table?"""
+        has_lost_a_worker = not all(self.judge.spares_workers_of(f, c.gateway) for f in self.judge.near(c.sent, c.over - PATIENCE, 0))
+        return has_lost_a_worker and touches(self.table.outages[c.gateway], c.over - 1, c.over)
+
+    def is_isolated(self, c: SimpleNamespace) -> bool:
+        since, zones = c.paused[0] if c.paused else c.over - 1, self.fleet.zones
+        faults = self.judge.near(since, c.over, SETTLE)
+        others = [worker for worker in self.judge.workers if zones.get(worker) != zones.get(c.gateway)]
+        is_away = lambda worker: any(not self.table.are_linked([f], c.gateway, worker) if f.kind == "cut" else f.all & {worker, c.gateway} for f in faults if f.kind != "writes")
+        return bool(others) and all(map(is_away, others)) and self.table.is_out_of_reach(c.gateway, since, c.over)
+
+    def may_forget(self, o: SimpleNamespace) -> bool:
+        """May a new table have missed this connection's ID?"""
+        silences = [(a, b) for a, b in self.table.silences[o.gateway] if a < o.over and b > o.head]
+        return bool(grounds.FORGOTTEN) and any(a < at and at + NEW_TABLE - 1 < b for at in self.table.founded.values() for a, b in silences)
+
+    def may_run_on(self, c: SimpleNamespace, limit: float) -> bool:
+        """May its first token be later than P5's limit?"""
+        is_slowed = any(f.kind in ("slow", "writes") or f.how == "lossy" for f in self.judge.near(c.sent, limit, 0))
+        return bool(grounds.SLOW_TRANSFER) and self.fleet.page_bytes > 256 and is_slowed
+
+    def may_break_seals(self, at: float) -> bool:
+        """By M2, tampering may. So may a network that breaks the drain fence's assumption."""
+        trusts_the_network = grounds.DRAIN_FENCE and "drain" in self.fleet.flags
+        return any(f.kind == "bits" or trusts_the_network and f.how in ("duplicate-writes", "reorder-writes") for f in self.judge.faults if f.start <= at)
+
     # Known issues
+
+    def known_refusal(self, c: SimpleNamespace) -> Ground | bool:
+        return self.lost_with_its_zone(c) or c.status == 503 and not c.after and self.judge.is_unheard_of(c) and grounds.UNHEARD_OF_RETRY
+
+    def unheard_of_version(self, c: SimpleNamespace) -> Ground | bool:
+        return bool(c.after) and len(self.judge.answers[c.body]) > 1 and self.judge.is_unheard_of(c) and grounds.UNHEARD_OF_VERSION
+
+    def admitted_as_the_table_is_lost(self, c: SimpleNamespace) -> Ground | bool:
+        return any(f.start < c.over and c.sent < getattr(f, "began", f.start) + 0.01 for f in self.table.faults) and grounds.ADMITTED_AS_THE_TABLE_IS_LOST
+
+    def refused_duplicate(self, twins: list[SimpleNamespace]) -> Ground | bool:
+        return self.fleet.sampled and any(c.status == 503 and self.table.may_refuse(c) for c in twins) and grounds.REFUSED_DUPLICATE
+
+    def generated_again(self, c: SimpleNamespace, late: float) -> Ground | bool:
+        """May this resume's log be lost, and is it late by no more than it takes to make that again?"""
+        earlier = [o for o in self.judge.twins(c) if o.conn < c.conn and o.texts]
+        if self.fleet.sampled or not earlier or late > STEP * c.start / WIDTH:
+            return False
+        heard = earlier[-1].head if earlier[-1].paused else earlier[-1].texts[-1][0]
+        hit = {node for f in self.judge.near(heard, c.head, 0) for node in f.all}
+        is_lost = c.sent > heard + 29 or earlier[-1].gateway in hit and bool(hit & self.judge.workers)  # R6 lasts for 30 s.
+        return is_lost and grounds.GENERATED_AGAIN
+
+    def read_on_in_a_lost_zone(self, c: SimpleNamespace, loss: SimpleNamespace, late: float) -> Ground | bool:
+        """Is a resume late by no more than it takes to make those tokens again?"""
+        return bool(c.after) and not self.fleet.sampled and 0 < late <= STEP * self.read_on(c, loss) and grounds.GENERATED_AGAIN
 
     def lost_with_its_zone(self, c: SimpleNamespace) -> Ground | bool:
         """A backup serves only a lone reader that resumes from an event which it had before the loss."""

@@ -6,18 +6,19 @@ import sys
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
+import grounds
 import lies
 from bills import Bills
 from company import Company
 from excuses import Excuses
 from model import WIDTH, versions
 from samples import Samples
-from table import MEMORY, NEW_TABLE, SETTLE, Table, touches
+from table import MEMORY, NEW_TABLE, SETTLE, Table
 
 PROMPT = 0.2  # P2
 REFUSAL = 0.15  # I2
 SILENCE = 10  # A9
-RECOVERY = 10  # F3: how long a fault may be felt after it has healed
+RECOVERY = 10 * bool(grounds.RECOVERING)  # F3: how long a fault may be felt after it has healed
 STATUSES = {"invalid_request": 400, "invalid_api_key": 401, "conflict": 409, "superseded": 409, "too_large": 413, "busy": 429,
             "cancelled": 499, "integrity": 500, "unavailable": 503, "timeout": 504}
 REFUSALS = ("busy", "unavailable")
@@ -288,9 +289,9 @@ class Judge:
             not self.near(c.sent, c.over) or not any(f.all & self.gateways and f.kind != "unlist" for f in self.near(o.sent, c.over, 1)))
         rivals = [o for o in others if o.body != c.body and not was_refused(o)]
         is_right = c.code != "conflict" or c.is_foreign or (rivals and c.status != 200)
-        self.check("T3" if c.tenant == "eve" else "R5", is_right, c.over, lambda: f"{describe()}, after {'; '.join(map(self.name, others[:2]))}")
-        is_tampered = any(f.kind == "bits" and f.start <= c.over for f in self.faults)
-        self.check("M2", c.code != "integrity" or is_tampered or self.may_break_seals(), c.over, describe)
+        self.check("T3" if c.tenant == "eve" else "R5", is_right, c.over, lambda: f"{describe()}, after {'; '.join(map(self.name, others[:2]))}",
+                   lambda: self.excuses.unheard_of_version(c))
+        self.check("M2", c.code != "integrity" or self.excuses.may_break_seals(c.over), c.over, describe)
         is_too_large = c.code == "too_large" and c.answer.prompt_tokens + c.answer.limit > 16 * (self.fleet.pages - 1)
         self.check("A6", is_too_large or c.code in (None, "cancelled", "timeout", "superseded", "conflict", "integrity", *REFUSALS), c.over, describe)
         self.check("F6", c.how != "left" or c.over - max([c.sent] + [event[0] for event in c.events]) < (15 if c.is_stream else 70), c.over, lambda: f"{describe()} hung")
@@ -300,21 +301,10 @@ class Judge:
         is_broken = c.how in ("broken", "refused") and not c.code and not c.is_done
         is_running = c.status == 200 or (not c.is_stream and c.over - c.sent > 5.5 and not is_away)
         if is_running and c.life:
-            is_past_limit = drain and c.over > drain.start + self.fleet.drain_timeout
             has_died = c.life.end <= c.end + 0.05 and c.life.how != "drained" or any(f.kind == "power" and c.gateway in f.nodes for f in self.near(c.sent, c.end, 0))
             promise = "D3" if drain else "A5" if c.paused else "B1" if c.is_batch else "T2" if c.is_hog else "F2" if getattr(self.fleet, "full", False) else "F1"
-            # With no worker to be had for a minute, a stream is given up, with an error. That costs only time.
-            is_past_limit = is_past_limit or any(f.start < c.over - 59 for f in self.near(c.over, c.over, 1) if not self.spares_workers_of(f, c.gateway) and f.kind == "cut")
-            # So is one whose gateway's lease has run out, or that lost its decode a minute ago and cannot move.
-            is_stuck = touches(self.table.outages[c.gateway], c.over - 1, c.over) and not all(self.spares_workers_of(f, c.gateway) for f in self.near(c.sent, c.over - 59, 0))
-            # A gateway that is cut off from the other zones ends such a stream at once, to be resumed in one of those.
-            since = c.paused[0] if c.paused else c.over - 1
-            is_stranded = ("cut off from the other zones" in c.message and self.table.is_out_of_reach(c.gateway, since, c.over)
-                           and not all(self.spares_workers_of(f, c.gateway) for f in self.near(since, c.over, SETTLE)))
-            is_past_limit = is_past_limit or ("model has changed" in c.message and self.company.has_lost_its_version(c))
-            is_past_limit = is_past_limit or is_stuck or is_stranded or self.has_lost_its_lease(c)
-            is_unread = c.paused and (drain and c.paused[1] > drain.start + self.fleet.drain_timeout - 1 or is_away and c.over > c.paused[0] + 59)
-            self.check(promise, not (is_broken or c.code in REFUSALS) or has_died or is_past_limit or is_unread, c.over, lambda: f"{describe()} failed in mid-answer")
+            is_right = not (is_broken or c.code in REFUSALS) or has_died or self.excuses.may_fail_in_mid_answer(c, drain)
+            self.check(promise, is_right, c.over, lambda: f"{describe()} failed in mid-answer")
         elif drain and not is_away and (is_broken or c.status):
             is_early = c.over < drain.start + self.fleet.drain_delay - 0.1 and self.owed_by(c, drain) and not self.table.may_refuse(c)
             is_right = not is_broken and not (is_early and c.code in REFUSALS) or not (is_early or self.has_streams(c.gateway, c.sent, c.over))
@@ -329,31 +319,24 @@ class Judge:
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
                 self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
-                           lambda: self.excuses.lost_with_its_zone(c))
+                           lambda: self.excuses.known_refusal(c))
 
     def refused_in_time(self, c):
-        """I2. A request that was on its way as the table was lost may have been admitted, and then has P5's limit."""
-        if not any(f.start < c.over and c.sent < getattr(f, "began", f.start) + 0.01 for f in self.table.faults):
+        issue = self.excuses.admitted_as_the_table_is_lost(c)
+        if not issue:
             self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
-            self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s")
+        self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s", lambda: issue)
 
     def is_unheard_of(self, it):
         """Was its ID made up by a gateway that could not reach the table? It is owed what any other is, and is counted apart as I7."""
         first = self.firsts.get(it.id)
         return bool(first) and self.table.is_out_of_reach(first.gateway, first.sent, first.head)
 
-    def has_lost_its_lease(self, c):
-        return self.table.may_have_lost_its_lease(c.gateway, min(c.over, c.life.end))
-
     def has_streams(self, gateway, start, end):
         return any(c.gateway == gateway and c.texts and c.texts[0][0] < start and c.texts[-1][0] > end + 0.1 and not c.paused for c in self.long_conns)
 
     def is_calm(self, c):
         return not [f for f in self.near(c.sent, c.over) if f.kind != "overload"]
-
-    def may_break_seals(self):
-        """The drain fence trusts the network not to duplicate or reorder a write past its sender's `End`."""
-        return "drain" in self.fleet.flags and any(f.how in ("duplicate-writes", "reorder-writes") for f in self.faults)
 
     def owed_by(self, c, despite=None):
         """The promise, if any, by which this request had to be served."""
@@ -365,8 +348,6 @@ class Judge:
             return promise
         if getattr(self.fleet, "full", False) and c.sent < self.of["healed"][0].at + RECOVERY:
             return "T1" if hasattr(self.fleet, "hogs") and not c.is_hog and all(f.kind in ("overload", "start") for f in faults) and not c.after else None
-        if c.after and (self.deaths(0, end) or self.near(self.by_id[c.key][0].sent, end)):
-            return None  # Its answer so far may be lost.
         if not faults:
             return "F3"
         if all(f.kind == "secret" for f in faults):
@@ -390,12 +371,12 @@ class Judge:
             self.figures["slowest deadline, ms"] = max(self.figures["slowest deadline, ms"], round(1000 * (c.over - deadline)))
             self.in_time("P2", c.sent, deadline + PROMPT, c.over, lambda: f"{self.name(c)} ended {c.over - deadline:.3f} s after its deadline")
         limit = c.sent + max(5, 1 + 0.025 * c.answer.prompt_tokens / 1000)
-        may_run_on = self.fleet.page_bytes > 256 and any(f.kind in ("slow", "writes") or f.how == "lossy" for f in self.near(c.sent, limit, 0))
-        if c.is_stream and not self.is_away(c.gateway, c.sent, limit) and not may_run_on:
+        if c.is_stream and not self.is_away(c.gateway, c.sent, limit) and not self.excuses.may_run_on(c, limit):
             self.in_time("P5", c.sent, limit, c.head or c.over, lambda: f"{self.name(c)} had no token or error for {(c.head or c.over) - c.sent:.3f} s")
             first = c.events[0][0] if c.events else c.over
             if c.status == 200 and not c.answer.stops:
-                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s")
+                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s",
+                             lambda: self.excuses.generated_again(c, first - limit))
 
     def pauses(self, c):
         if not c.is_stream or not c.texts or c.paused or c.answer.stops:
@@ -431,7 +412,7 @@ class Judge:
 
     def after_a_cancel(self, c):
         """C3, whichever nodes are lost."""
-        confirmed = [k for k in self.cancels_by_id[c.key] if k.status == 200 and k.end < c.sent and (c.head or c.over) < k.sent + MEMORY]
+        confirmed = [k for k in self.cancels_by_id[c.key] if k.status == 200 and k.end < c.sent and (c.head or c.over) < k.end + MEMORY]
         if not confirmed or not c.status:
             return
         cancel = confirmed[0]
@@ -453,11 +434,8 @@ class Judge:
             silences = [(a, b) for a, b in self.table.silences[o.gateway] if a < o.over and b > o.head]
             ended = min([o.over, *(life.end for life in self.lives[o.gateway] if life.end > o.sent and life.start < o.head)]
                         + [a + self.fleet.lease * 0.9 - 1 for a, _ in silences if self.table.may_have_lost_its_lease(o.gateway, o.over)])
-            is_forgotten = any(a < at and at + NEW_TABLE - 1 < b for at in self.table.founded.values() for a, b in silences)
-            if c.head > ended + MEMORY or is_forgotten:
+            if c.head > ended + MEMORY or self.excuses.may_forget(o):
                 continue
-            if o.is_made_up and self.table.is_out_of_reach(o.gateway, o.sent, o.head):
-                continue  # It was served without the table, as R7 demands.
             if any(p.body == c.body and p.status == 200 and p.conn < c.conn for p in self.by_id[c.key]):
                 continue
             describe = lambda: f"{self.name(c)} was served, though {self.name(o)} had another body"
@@ -523,7 +501,10 @@ class Judge:
         for conns in self.by_id.values():
             twins = [c for c in conns if c.body == conns[0].body]
             if len(twins) > 1 and any(a.sent <= b.sent < a.over for a, b in itertools.pairwise(twins)):
-                self.check("R2", not all(c.code == "superseded" for c in twins), twins[0].sent, lambda: f"{self.name(twins[0])}: no duplicate completed")
+                # A request that is refused must not have ended another.
+                has_a_winner = any(c.code != "superseded" and (c.status == 200 or c.code not in REFUSALS) and c.how != "refused" for c in twins)
+                self.check("R2", has_a_winner or all(c.code != "superseded" for c in twins), twins[0].sent,
+                           lambda: f"no duplicate completed: {'; '.join(map(self.name, twins[:4]))}", lambda: self.excuses.refused_duplicate(twins))
 
     def nothing_is_lost(self) -> None:
         """S1. A client that keeps trying gets all of its answer, unless the run ends as it is reading."""
@@ -538,7 +519,10 @@ class Judge:
             self.check("P5", len(late) <= math.ceil(len(refused) / 100), refused[0].sent, lambda: f"{len(late)} of {len(refused)} were late with busy, as {self.name(late[0])}")
 
     def cached_tokens(self):
-        """T4. The last page that is said to be cached must be one that this tenant had by then sent or been sent, under this salt."""
+        """T4. The last page that is said to be cached must be one that this tenant had by then sent or been sent, under this salt.
+
+        After a fault, or in a full pool, a request may find the pages of its own earlier attempt. From outside, those look like anybody's.
+        """
         owners = defaultdict(list)
         for c in self.conns:
             if not c.is_hog:
@@ -665,8 +649,7 @@ class Judge:
             since = before.at if before else 0
             self.figures["stale writes refused"] += int(grew("stale_writes_refused_total"))
             self.figures["seal failures"] += int(grew("seal_failures_total"))
-            is_tampered = any(f.kind == "bits" and f.start <= s.at + 1 for f in self.faults) or self.may_break_seals()
-            self.check("M2", not grew("seal_failures_total") or is_tampered, s.at, lambda: f"{s.node} counts {s.seal_failures_total} failed seals")
+            self.check("M2", not grew("seal_failures_total") or self.excuses.may_break_seals(s.at + 1), s.at, lambda: f"{s.node} counts {s.seal_failures_total} failed seals")
             has_cause = any(f.kind in ("nic", "freeze") and s.node in f.nodes for f in self.near(since, s.at + 1, 1)) or self.is_stalled(since - 1, s.at + 1)
             self.check("F5", not grew("nic_restarts_total") or has_cause, s.at, lambda: f"{s.node} lost its NIC without cause")
             self.check("P3", s.quarantine_oldest_seconds < 60 or self.near(s.at - 60, s.at, 0), s.at, lambda: f"{s.node} has had pages in quarantine for {s.quarantine_oldest_seconds} s")

@@ -3,8 +3,10 @@ import itertools
 import math
 from collections import defaultdict
 
-MOMENT = 0.2  # What the loss of a minority of the replicas may cost.
-SETTLE = 3  # How long links may take to come back after a fault has healed.
+import grounds
+
+MOMENT = 0.2 * bool(grounds.ELECTION)  # What the loss of a minority of the replicas may cost.
+SETTLE = 3 * bool(grounds.RECOVERING)  # How long links may take to come back after a fault has healed.
 MEMORY = 59.5  # C3 and R3, less the time on the wire
 NEW_TABLE = 61  # How long a new table refuses clients' own IDs.
 RENEWAL = 1  # A gateway's last renewal may be this much older than its silence.
@@ -31,7 +33,7 @@ class Table:
 
     def __init__(self, judge):
         self.judge, self.replicas, self.lease = judge, judge.replicas, judge.fleet.lease
-        self.faults = [f for f in judge.faults if f.all & self.replicas and f.kind != "start" and f.how != "pages"]
+        self.faults = [f for f in judge.faults if f.all & self.replicas and f.kind != "start" and f.how != "pages" and (f.how != "lossy" or grounds.LOSSY_LINKS)]
         self.majorities = list(itertools.combinations(self.replicas, len(self.replicas) // 2 + 1))
         self.outages = {g: [(a, b + SETTLE) for a, b in self.spans(self.lacks_a_majority, g)] for g in [None, *judge.gateways]}
         self.blackouts = {g: self.spans(self.lacks_every_replica, g) for g in judge.gateways}
@@ -60,7 +62,7 @@ class Table:
         return True
 
     def lacks_a_majority(self, faults, gateway):
-        """With no gateway: was there no majority for anybody? A link that loses packets counts as cut."""
+        """With no gateway: was there no majority for anybody? A link that loses packets counts as cut, while that is a known issue."""
         return not any(all(self.are_linked(faults, a, b) for a in majority for b in (*majority, gateway)) for majority in self.majorities)
 
     def lacks_every_replica(self, faults, gateway):

@@ -146,6 +146,14 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a stream was lost")]
+    fn a_sampled_answer_outlives_its_zone_by_default() {
+        let mut scenario = sampled_answers();
+        scenario.setup.backs_up_sampled_answers = false;
+        scenario.through(ZoneFailure::Killed).longest_gap();
+    }
+
+    #[test]
     #[should_panic(expected = "it paused for")]
     fn a_long_context_soon_goes_on_when_its_zone_is_lost() {
         let scenario =
