@@ -1,8 +1,9 @@
-"""The three functions that the connector alone wraps, where vLLM tells a connector nothing.
+"""The four functions that the connector alone wraps, where vLLM tells a connector nothing.
 
 If one is missing, vLLM does not start.
 """
 
+import functools
 import inspect
 import time
 from collections.abc import Callable
@@ -31,6 +32,19 @@ def render_every_prompt() -> None:
         return reuse(request, renderer, *arguments, **named)
 
     online_renderer._reused_prompt_token_ids = reused_prompt_token_ids
+
+
+def cache_no_grammars() -> None:
+    """That cache knows no `cache_salt`, and a hit can be timed. At a size of 0 it still keeps one."""
+    from xgrammar import GrammarCompiler
+
+    init = find(GrammarCompiler, "__init__", "cache_enabled")
+
+    @functools.wraps(init)
+    def uncached(*arguments: Any, **named: Any) -> None:
+        init(*arguments, **named | {"cache_enabled": False})
+
+    GrammarCompiler.__init__ = uncached  # type: ignore[method-assign]
 
 
 def on_reset(manager: Any, notify: Callable[[], object]) -> None:

@@ -21,22 +21,11 @@ KINDS = {"JSON": "json_schema", "REGEX": "regex", "STRUCTURAL_TAG": "structural_
 
 
 def enforce_grammars() -> None:
-    cache_no_grammars()
     narrow_grammars()
     respell_patterns()
     mask_special_tokens()
     begin_grammars_as_told()
     end_only_where_grammars_do()
-
-
-def cache_no_grammars() -> None:
-    """That cache knows no `cache_salt`, and a hit can be timed. At a size of 0 it still keeps one."""
-    init = find(xgrammar.GrammarCompiler, "__init__", "cache_enabled")
-
-    def uncached(*arguments: Any, **named: Any) -> None:
-        init(*arguments, **named | {"cache_enabled": False})
-
-    xgrammar.GrammarCompiler.__init__ = uncached  # type: ignore[method-assign]
 
 
 def narrow_grammars() -> None:

@@ -7,6 +7,7 @@ from contextlib import closing, suppress
 import pytest
 from trier import Trier, schema
 
+from baton_kv.params import read_wanted
 from baton_kv.trials import Unfit
 
 
@@ -27,3 +28,8 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_json_schema(grammar[1])
         assert time.process_time() - began < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_the_connector_alone_dials_no_address_that_a_client_made_up() -> None:
+    assert read_wanted({"baton_agents": ["127.0.0.1:1"]}, ranks=1).sources == []

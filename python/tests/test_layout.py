@@ -43,7 +43,7 @@ from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
 from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
-from xgrammar import GrammarCompiler, allocate_token_bitmask
+from xgrammar import GrammarCompiler, TokenizerInfo, allocate_token_bitmask
 
 from baton_kv import engine, hooks
 from baton_kv.connector import BatonConnector
@@ -299,9 +299,17 @@ def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
 
 def test_the_connector_alone_leaves_grammars_and_the_schedule_as_they_are() -> None:
     functions = [*GRAMMAR_FUNCTIONS, (EngineCoreProc, "add_request"), (Scheduler, "schedule")]
+    functions.remove((GrammarCompiler, "__init__"))
     before = [getattr(*it) for it in functions]
     connector(changed())
     assert [getattr(*it) for it in functions] == before
+
+
+def test_the_connector_alone_shares_no_compiled_grammar() -> None:
+    connector(changed())
+    compiler = GrammarCompiler(TokenizerInfo(["a"]), max_threads=1, cache_enabled=True)
+    compiler.compile_regex("a+")
+    assert compiler.get_cache_size_bytes() == 0
 
 
 @pytest.mark.parametrize("parts", [{}, {"lora_request": LoRARequest("tuned", 1, "folder")}])
