@@ -105,9 +105,8 @@ pub fn follow_together<const FILES: usize>(
     };
     let follow = async move {
         let (mut followers, mut applied) = (files.map(Follower::new), Ok(()));
-        let troubles = [(); FILES].map(|()| Trouble::default());
+        let (troubles, mut is_asked) = ([(); FILES].map(|()| Trouble::default()), false);
         loop {
-            let is_asked = timeout(POLL_INTERVAL, hang_up.recv()).await.is_ok();
             let polled = followers.each_mut().map(|it| it.poll(is_asked));
             if polled.contains(&Ok(true)) {
                 applied = apply(followers.each_ref().map(|it| &*it.taken));
@@ -116,6 +115,7 @@ pub fn follow_together<const FILES: usize>(
                 let outcome = polled.and_then(|is_new| applied.clone().map(|()| is_new));
                 report(&follower.path, outcome, is_asked, trouble);
             }
+            is_asked = timeout(POLL_INTERVAL, hang_up.recv()).await.is_ok();
         }
     };
     thread::Builder::new().name("reload".into()).spawn(move || runtime.block_on(follow)).map(drop)
