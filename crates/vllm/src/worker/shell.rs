@@ -91,22 +91,45 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
         let sidecar = &sidecars[0];
         driver.inspect(|shell| shell.sidecar_status["layout"] = (*engine.layout).into());
         look_at(sidecar, &driver, &mut nic_started).await;
-        let mut unreached = unreached_nic(&sidecars).await;
+        let unreached = unreached_nic(&sidecars).await;
         tracing::info!(model = %engine.identity, "vLLM is ready");
         driver.with(|shell, _| {
             (shell.engine_pid, shell.sidecars) = (Some(description.pid), sidecars.clone());
             shell.callers.set_unreached_nic(unreached.clone());
             shell.worker.engine_found(engine);
         });
-        while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
-            tokio::join!(sleep(POLL_INTERVAL), look_at(sidecar, &driver, &mut nic_started));
-            if unreached.is_some() {
-                unreached = unreached_nic(&sidecars).await;
-                driver.with(|shell, _| shell.callers.set_unreached_nic(unreached.clone()));
-            }
-        }
-        driver.with(WorkerShell::lose_engine);
+        follow(&driver, &description, unreached, &mut nic_started).await;
     }
+}
+
+/// Returns once the engine that `known` describes has gone.
+async fn follow(
+    driver: &Driver<WorkerShell>,
+    known: &Description,
+    mut unreached: Option<Arc<str>>,
+    nic_started: &mut impl FnMut(u32),
+) {
+    let (vllm, sidecars) = (driver.inspect(|shell| shell.vllm.clone()), known.sidecars());
+    while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
+        let look = look_at(&sidecars[0], driver, nic_started);
+        let ((), is_same_sidecar) = tokio::join!(sleep(POLL_INTERVAL), look);
+        if !is_same_sidecar && is_replaced(&vllm, known).await {
+            tracing::warn!(%vllm, "vLLM has restarted");
+            return driver.with(|shell, now| shell.worker.engine_lost(now));
+        }
+        if unreached.is_some() {
+            unreached = unreached_nic(&sidecars).await;
+            driver.with(|shell, _| shell.callers.set_unreached_nic(unreached.clone()));
+        }
+    }
+    driver.with(WorkerShell::lose_engine);
+}
+
+/// vLLM may restart between two checks of its health, as when this process is paused. Asking takes a
+/// turn of its engine's loop, so it is not done at every poll.
+async fn is_replaced(vllm: &Server, known: &Description) -> bool {
+    let said = timeout(POLL_WAIT_MAX, client::get::<Description>(vllm, "/baton/engine")).await;
+    matches!(said, Ok(Ok(description)) if description != *known)
 }
 
 /// It takes as long as vLLM is healthy. One that is stopping may never answer, and waits for its callers to go.
@@ -132,20 +155,24 @@ async fn is_healthy(vllm: &Server) -> bool {
     matches!(answer, Ok(Ok((status, _))) if status.is_success())
 }
 
+/// Returns whether the process that answered last time has answered again.
 async fn look_at(
     sidecar: &Server,
     driver: &Driver<WorkerShell>,
     nic_started: &mut impl FnMut(u32),
-) {
-    let look =
-        async { tokio::try_join!(client::get(sidecar, "/status"), sidecar.call("/metrics", None)) };
-    let Ok(Ok((status, (_, metrics)))) = timeout(POLL_INTERVAL, look).await else { return };
+) -> bool {
+    let look = async {
+        tokio::try_join!(client::get::<Value>(sidecar, "/status"), sidecar.call("/metrics", None))
+    };
+    let Ok(Ok((status, (_, metrics)))) = timeout(POLL_INTERVAL, look).await else { return false };
+    let is_same = driver.inspect(|shell| shell.sidecar_status["pid"] == status["pid"]);
     let nic_pid = |status: &Value| status["nic_pid"].as_u64().map(|pid| pid as u32);
     let (before, after) =
         (driver.inspect(|shell| nic_pid(&shell.sidecar_status)), nic_pid(&status));
     let metrics = String::from_utf8_lossy(&metrics).into();
     driver.inspect(|shell| (shell.sidecar_status, shell.sidecar_metrics) = (status, metrics));
     after.filter(|_| after != before).into_iter().for_each(nic_started);
+    is_same
 }
 
 /// The NIC of a rank that has yet to move a page. Once all have, this engine is not asked again.
@@ -323,15 +350,12 @@ impl Admin for WorkerShell {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{copy, sink};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
     use tokio::net::TcpListener;
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_worker_hangs_up_on_a_lost_vllm_that_has_its_sample() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let vllm = Server::at(listener.local_addr().unwrap().to_string());
+    fn with_an_engine(vllm: Server) -> Driver<WorkerShell> {
         let driver = start(Role::Prefill, ServedModel::default(), vllm, None, false).unwrap();
         let engine = Engine {
             identity: Default::default(),
@@ -343,16 +367,49 @@ mod tests {
             cost: Default::default(),
             tier: Default::default(),
         };
-        driver.with(|shell, now| {
-            shell.worker.engine_found(engine);
-            shell.call(now, CallerId(1), Call::StageSample);
-        });
+        driver.with(|shell, _| shell.worker.engine_found(engine));
+        driver
+    }
+
+    #[tokio::test]
+    async fn a_worker_hangs_up_on_a_lost_vllm_that_has_its_sample() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let driver = with_an_engine(Server::at(listener.local_addr().unwrap().to_string()));
+        driver.with(|shell, now| shell.call(now, CallerId(1), Call::StageSample));
         let (mut call, _) = listener.accept().await.unwrap();
         driver.with(WorkerShell::lose_engine);
         let hung_up = timeout(3 * POLL_WAIT_MAX, copy(&mut call, &mut sink())).await.is_ok();
         assert!(hung_up, "each waited for the other");
         driver.with(|shell, now| shell.call(now, CallerId(1), Call::StageSample));
         assert!(driver.inspect(|shell| shell.samples.is_empty()));
+    }
+
+    /// Answers every request with `body`.
+    async fn server_that_says(body: Value) -> Server {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = Server::at(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            while let Ok((mut call, _)) = listener.accept().await {
+                _ = call.read(&mut [0; 4096]).await;
+                _ = call.write_all(format!("HTTP/1.1 200 OK\r\n\r\n{body}").as_bytes()).await;
+            }
+        });
+        server
+    }
+
+    #[tokio::test]
+    async fn a_restart_of_vllm_that_no_health_check_saw_is_noticed() {
+        let description = |pid: u32| {
+            json!({"identity": "", "pid": pid, "agents": ["127.0.0.1:0"], "pool_tokens": 1,
+                "block_tokens": 1, "context_tokens": 1, "streams_max": 1, "grammar_backend": ""})
+        };
+        for (pid, is_another) in [(1, false), (2, true)] {
+            let driver = with_an_engine(server_that_says(description(pid)).await);
+            let known = serde_json::from_value(description(1)).unwrap();
+            let wait = if is_another { 3 * POLL_WAIT_MAX } else { 3 * POLL_INTERVAL };
+            _ = timeout(wait, follow(&driver, &known, None, &mut drop)).await;
+            assert_eq!(driver.inspect(|shell| shell.worker.info.is_none()), is_another);
+        }
     }
 
     #[tokio::test]
