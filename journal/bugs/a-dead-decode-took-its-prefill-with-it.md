@@ -8,6 +8,8 @@
 
 **The fix.** Only the lost end is blamed. A request remembers both ends of its route, and turns to the one that is left.
 
+**A wrong guess.** That passed in the simulator, and failed three times of three on real processes. We think that the prefill worker reports the broken transfer before the gateway sees its own link close, and killing only the NIC showed it in the simulator. So when nobody knows which end broke it, a prompt of 65,536 tokens or more first changes only its decode.
+
 **The test.** `cargo test -p baton-sim -- only_its_decode_dies computed_its_prompt`. Both failed before.
 
-**The cost.** None. The directory still names the dead worker until the stream's next attempt is recorded, so a conversation that was between turns is computed again.
+**The cost.** If such a prompt's source was at fault, one more transfer fails. The directory still names the dead worker until the stream's next attempt is recorded, so a conversation that was between turns is computed again.

@@ -89,8 +89,11 @@ fn a_prompt_keeps_its_prefill_worker_when_only_its_decode_dies() {
         let mut scenario = fleet(20_000).sending(MODEST, ask(250_000, 20), [500]);
         (scenario.setup.decode, scenario.setup.is_elastic) = (4, true);
         let decode = scenario.decode(index);
-        let records = scenario.with(3600..NEVER, Harm::Kill(decode)).until(12_000);
-        assert_eq!(records.0[0].fate(), Fate::Complete, "{index}");
+        // If its NIC goes first, the gateway hears only that the transfer has broken.
+        for victim in [decode, scenario.setup.nic_of(decode)] {
+            let records = scenario.clone().with(3600..NEVER, Harm::Kill(victim)).until(12_000);
+            assert_eq!(records.0[0].fate(), Fate::Complete, "{victim:?}");
+        }
     }
 }
 
