@@ -10,6 +10,8 @@
 
 **Other options.** To put off the limit alone would leave the connection silent, and the manual's loop gives up after 10 s of that. To let the stream run on between tries would keep work going for a client that may have gone.
 
+**The simulator's judge demanded the bug.** It timed each resume as a first token, so the error at 4.8 s passed, and a catch-up of 6 s failed 7 of 4,200 seeds. It now times the 200 in that error's place, demands the same cause for it, and also bounds the catch-up at 50 ms a token.
+
 **The test.** `cargo test -p baton-sim being_generated_again` and `cargo test -p baton-gateway is_no_trouble`. Both failed before.
 
 **The cost.** Such a resume can have its next token over 5 s after it was sent. If its event proves to be of another answer, `conflict` comes as an event, and not as a status.

@@ -6,11 +6,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_lab::check::{CANCEL_LIMIT, Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
+use baton_lab::check::{
+    CANCEL_LIMIT, Checker, Promise, RECLAIM_LIMIT, Reclaim, Status, promised_first_token,
+};
 use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
 use baton_lab::traffic::{CancelBy, Class, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::pages_for;
-use baton_protocol::Role;
+use baton_protocol::{ItlObjective, Role};
 use baton_transport::FenceKind;
 
 use crate::clients::{Clients, Script};
@@ -183,6 +185,9 @@ impl Scenario {
             {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
+            if !self.may_catch_up_so(record, connection, all, excuses) {
+                problems.push(format!("a resume caught up without cause, or slowly: {record:?}"));
+            }
         }
         if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, excuses)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
@@ -193,6 +198,29 @@ impl Scenario {
         {
             problems.push(format!("{cancel:?} failed without cause: {record:?}"));
         }
+    }
+
+    /// A resume that has no token in time needs the same cause as one that is failed then. And while all is
+    /// calm, its answer must be generated again as fast as any stream's tokens are due.
+    fn may_catch_up_so(
+        &self,
+        record: &Record,
+        connection: &Connection,
+        all: &[Record],
+        excuses: &Excuses,
+    ) -> bool {
+        let Some(since) = connection.catching_up_since else { return true };
+        let until = connection.first_token.unwrap_or(connection.ended);
+        let ended = connection.sent + promised_first_token(record.prompt_tokens);
+        let outcome = Outcome::Error(ErrorCode::Unavailable);
+        let failed =
+            Connection { tokens: 0, first_token: None, ended, outcome, ..connection.clone() };
+        let time_max = PAUSE_MAX + ItlObjective::default().0 * connection.resumed_at;
+        let is_prompt = |it: Range<Duration>| {
+            it.end.saturating_sub(it.start) <= time_max || self.was_decode_full(record, it, all)
+        };
+        (until <= ended || self.may_end_so(record, &failed, &[], all, excuses))
+            && excuses.calm_parts(record, connection, since..until).into_iter().all(is_prompt)
     }
 
     /// Each reading of a sampled answer must be one sample. So must all of them together, for as

@@ -187,7 +187,8 @@ impl Checker {
     fn is_slow_to_answer(&mut self, record: &Record) -> bool {
         let mut slow = false;
         for connection in &record.connections {
-            let answered = connection.first_token.unwrap_or(connection.ended);
+            let begun = connection.catching_up_since.or(connection.first_token);
+            let answered = begun.unwrap_or(connection.ended);
             let (wait, gateways) = (connection.sent..answered, [connection.gateway; 2]);
             if self.is_excused(connection.gateway, connection.sent, answered) {
                 continue;
@@ -195,7 +196,7 @@ impl Checker {
             let limit = promised_first_token(record.prompt_tokens);
             if connection.outcome == Outcome::Error(ErrorCode::Busy) {
                 slow |= self.busy.add(wait, BUSY_LIMIT, gateways);
-            } else if connection.first_token.is_some() || wait.end - wait.start > limit {
+            } else if begun.is_some() || wait.end - wait.start > limit {
                 slow |= self.first_token.add(wait, limit, gateways);
             }
         }

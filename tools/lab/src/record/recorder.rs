@@ -122,6 +122,10 @@ impl Recorder {
         &self.connections[id.0].0
     }
 
+    pub fn catching_up(&mut self, id: ConnectionId, now: Duration) {
+        self.connections[id.0].0.catching_up_since = Some(now);
+    }
+
     /// One event's content, which is not empty: whole words, each with its space.
     pub fn text(&mut self, id: ConnectionId, now: Duration, text: &[u8]) -> Arrival {
         let (connection, expected) = &mut self.connections[id.0];
