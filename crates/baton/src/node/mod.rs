@@ -28,7 +28,7 @@ pub use gateway::gateway;
 pub use ids::{IdsArgs, TableAccess, check_ids, ids, lease};
 pub use nic::{command as nic_command, nic};
 pub use page_path::RdmaPort;
-pub use process::allow_most_files;
+pub use process::{allow_most_files, boot_id};
 pub use sidecar::{SidecarArgs, sidecar};
 pub use vllm::{check_installed, keep};
 pub use worker::worker;
