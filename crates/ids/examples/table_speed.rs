@@ -84,7 +84,7 @@ fn main() {
     println!("{records} records take {} MB.", resident_bytes() / 1_000_000);
 
     let (start, mut bytes, mut cursor) = (Instant::now(), 0, Some(Cursor::default()));
-    while let Some((chunk, next)) = cursor.map(|at| table.chunk(at)) {
+    while let Some((chunk, next)) = cursor.map(|at| table.chunk(at, baton_ids::CHUNK_RECORDS_MAX)) {
         (bytes, cursor) = (bytes + minicbor::to_vec(chunk).unwrap().len(), next);
     }
     println!("Encoding a copy of {} MB took {:.1?}.", bytes / 1_000_000, start.elapsed());

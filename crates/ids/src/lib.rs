@@ -28,7 +28,7 @@ pub use client::{
 };
 pub use forecasts::Forecasts;
 pub use service::{Output, Service};
-pub use table::{Chunk, Cursor, Entry, Limits, Settings, Table, UnknownRules};
+pub use table::{CHUNK_RECORDS_MAX, Chunk, Cursor, Entry, Limits, Settings, Table, UnknownRules};
 
 /// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
 pub const MEMORY: Duration = Duration::from_secs(61);

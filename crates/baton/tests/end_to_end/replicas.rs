@@ -5,6 +5,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use baton_lab::fleet::{Signal, signal};
 
@@ -210,6 +211,95 @@ fn a_replica_with_anothers_ordinal_is_refused_and_founds_no_second_table() {
     let stray = Lone::start(&format!("ids --ordinal 1 {ids} --listen {listen}"));
     table.replicas[0].wait_for_log("each replica its own --ordinal");
     stray.assert_unready("it has no table");
+}
+
+/// A table of three replicas, and two more addresses.
+struct Move {
+    addresses: [String; 5],
+    replicas: Vec<Lone>,
+}
+
+impl Move {
+    fn begin() -> Self {
+        let addresses = [(); 5].map(|()| format!("{}:7400", own_loopback()));
+        let mut it = Self { addresses, replicas: Vec::new() };
+        it.replicas = (0..3).map(|ordinal| it.start(&[0, 1, 2], ordinal)).collect();
+        it.wait_until_ready();
+        it
+    }
+
+    fn start(&self, list: &[usize], ordinal: usize) -> Lone {
+        let ids = Vec::from_iter(list.iter().map(|&it| &*self.addresses[it])).join(",");
+        Lone::start(&format!(
+            "ids --ordinal {ordinal} --ids {ids} --listen {}",
+            self.addresses[list[ordinal]]
+        ))
+    }
+
+    fn restart(&mut self, list: &[usize], ordinal: usize) {
+        kill(&mut self.replicas[ordinal]);
+        self.replicas[ordinal] = self.start(list, ordinal);
+    }
+
+    #[track_caller]
+    fn wait_until_ready(&self) {
+        wait_until("every replica to vote", || self.replicas.iter().all(is_ready));
+    }
+}
+
+fn is_ready(replica: &Lone) -> bool {
+    replica.status().unwrap()["ready"] == true
+}
+
+#[track_caller]
+fn wait_for_complaint(replica: &Lone, words: &str) {
+    wait_until(words, || replica.status().unwrap().to_string().contains(words));
+}
+
+#[track_caller]
+fn assert_no_table_is_founded(replicas: &[&Lone]) {
+    thread::sleep(Duration::from_secs(1));
+    replicas.iter().for_each(|it| assert!(it.status().unwrap()["table"].is_null()));
+}
+
+const FIVE: &[usize] = &[0, 1, 2, 3, 4];
+
+#[test]
+fn replicas_with_a_longer_list_found_no_table_until_the_last_has_it() {
+    let mut fleet = Move::begin();
+    let added = [3, 4].map(|ordinal| fleet.start(FIVE, ordinal));
+    fleet.restart(FIVE, 0);
+    assert_no_table_is_founded(&[&fleet.replicas[0], &added[0], &added[1]]);
+    wait_for_complaint(&fleet.replicas[0], "a list of another length");
+    (1..3).for_each(|ordinal| fleet.restart(FIVE, ordinal));
+    fleet.replicas.extend(added);
+    fleet.wait_until_ready();
+}
+
+#[test]
+fn a_table_that_was_founded_while_another_lists_was_silent_stops_once_that_answers() {
+    let mut fleet = Move::begin();
+    fleet.replicas[1..].iter().for_each(|it| signal(it.pid, Signal::STOP).unwrap());
+    fleet.restart(FIVE, 0);
+    let added = [3, 4].map(|ordinal| fleet.start(FIVE, ordinal));
+    wait_until("a second table", || added.iter().all(is_ready));
+    fleet.replicas[1..].iter().for_each(|it| signal(it.pid, Signal::CONT).unwrap());
+    for replica in added.iter().chain(&fleet.replicas[..1]) {
+        wait_for_complaint(replica, "a list of another length");
+        wait_until("it to have no leader", || {
+            replica.status().unwrap()["table"]["leader"].is_null()
+        });
+    }
+}
+
+#[test]
+fn replicas_at_new_addresses_found_no_table_beside_the_old_ones() {
+    let (mut fleet, list) = (Move::begin(), [0, 3, 4]);
+    let added = [1, 2].map(|ordinal| fleet.start(&list, ordinal));
+    assert_no_table_is_founded(&added.each_ref());
+    added.iter().for_each(|it| wait_for_complaint(it, "another address in this place"));
+    fleet.restart(&list, 0);
+    assert_no_table_is_founded(&[&fleet.replicas[0], &added[0], &added[1]]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, E
 use raft::prelude::{HardState, Message, MessageType};
 use raft::{Config, RawNode, StateRole};
 
+use super::REPLICAS_MAX;
 use super::log::Log;
 use super::messages::{Position, RaftId};
 use super::pacing::Pacing;
@@ -19,8 +20,9 @@ pub(super) const TICK: Duration = Duration::from_millis(5);
 /// A leader sends heartbeats at least this often.
 const HEARTBEAT_TICKS_MAX: usize = 4;
 
-/// With [`MESSAGES_IN_FLIGHT_MAX`], it keeps a slow follower's backlog within a link's outbox.
-pub(super) const ENTRY_BYTES_MAX: usize = 256 << 10;
+/// With [`MESSAGES_IN_FLIGHT_MAX`], it keeps a slow follower's backlog within a link's outbox. A
+/// link on which no whole message arrives in a second is taken for broken.
+pub(super) const ENTRY_BYTES_MAX: usize = 32 << 10;
 const MESSAGES_IN_FLIGHT_MAX: usize = 128;
 
 /// A leader proposes no more while so many entries wait for a majority.
@@ -38,6 +40,10 @@ pub(super) struct Consensus {
     pacing: Pacing,
     sluggishness: Sluggishness,
     ticks_uncounted: u32,
+    /// How many ticks after its own turn to stand every other replica has had one.
+    others_ticks: u32,
+    /// For how many ticks it has had no leader, since it let its turn pass.
+    deferred_ticks: Option<u32>,
 }
 
 impl Consensus {
@@ -77,6 +83,8 @@ impl Consensus {
             pacing: Pacing::default(),
             sluggishness: Sluggishness::default(),
             ticks_uncounted: 0,
+            others_ticks: ((REPLICAS_MAX - id.ordinal()) * stagger) as u32,
+            deferred_ticks: None,
         }
     }
 
@@ -147,6 +155,16 @@ impl Consensus {
             *elapsed = elapsed.saturating_sub(usize::from(self.ticks_uncounted > 0));
             self.node.tick();
         }
+        let was_needed = self.is_needed();
+        self.deferred_ticks = self.deferred_ticks.map(|it| it.saturating_add(ticks));
+        if self.is_needed() && !was_needed && self.node.raft.state == StateRole::PreCandidate {
+            _ = self.node.campaign();
+        }
+    }
+
+    /// Whether the others have failed to elect a leader. It may have entries that they all lack.
+    fn is_needed(&self) -> bool {
+        self.deferred_ticks.is_some_and(|ticks| ticks >= self.others_ticks)
     }
 
     /// How long until its next heartbeat, or until it must look whether its leader is silent.
@@ -174,6 +192,13 @@ impl Consensus {
     /// Has every follower told of each entry and each commit at once, for a while.
     pub fn hurry(&mut self) {
         self.pacing.hurry();
+    }
+
+    /// Whether the leader counts on entries that this replica has forgotten. The library would panic.
+    pub fn has_forgotten(&self, message: &Message) -> bool {
+        (message.to, message.msg_type) == (self.node.raft.id, MessageType::MsgHeartbeat)
+            && message.term >= self.term()
+            && message.commit > self.last_index()
     }
 
     pub fn step(&mut self, message: Message) {
@@ -245,8 +270,14 @@ impl Consensus {
         }
     }
 
-    /// Does what the library has made ready. Unless this replica `may_stand`, it asks for no votes.
-    pub fn settle(&mut self, may_stand: bool, mut send: impl FnMut(Message)) {
+    /// Does what the library has made ready. A replica that is not `fit_to_lead` stands only as the last.
+    pub fn settle(&mut self, fit_to_lead: bool, mut send: impl FnMut(Message)) {
+        match self.node.raft.state {
+            _ if self.leader().is_some() => self.deferred_ticks = None,
+            StateRole::PreCandidate if !fit_to_lead => _ = self.deferred_ticks.get_or_insert(0),
+            _ => {}
+        }
+        let may_stand = fit_to_lead || self.is_needed();
         // Otherwise followers learn of a commit from the next entry or heartbeat.
         self.node.skip_bcast_commit(!self.pacing.is_hurried());
         while self.node.has_ready() {

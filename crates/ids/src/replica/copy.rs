@@ -7,22 +7,29 @@ use std::time::Duration;
 
 use baton_protocol::table::TableId;
 
-use super::messages::{Fetch, Piece, Position, RaftId};
-use crate::{Cursor, Table};
+use super::messages::{Copying, Fetch, Piece, Position, RaftId};
+use super::peers::{LOG_KEPT_FOR, Peers};
+use crate::{CHUNK_RECORDS_MAX, Cursor, Table};
 
 /// The first piece is small. If it has not come by then, the next donor is asked.
 const NEXT_DONOR_AFTER: Duration = Duration::from_millis(50);
 
-/// A later piece is asked for again only after this, or repeats would fill a slow link.
+/// A later piece is asked for again once its donor's hellos have come without it for so long. They
+/// share a link, so it is lost and not merely slow.
 const RETRY_AFTER: Duration = Duration::from_millis(400);
 
-/// Either side gives up a copy that has stood still for so long.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// Either side waits at least so long for the other.
+const PATIENCE_MIN: Duration = Duration::from_secs(1);
+
+/// Pieces grow while they add less than this to a round trip, and shrink if they add over twice as much.
+/// Hellos and heartbeats wait behind them.
+const PIECE_TIME: Duration = Duration::from_millis(40);
+const PIECE_RECORDS_MIN: u32 = 32;
 
 /// The donor's side: for whom it holds its table still.
 pub(super) struct Giving {
     pub position: Position,
-    /// Each with the time since it last asked.
+    /// Each with how much longer it is waited for, unless its hellos say that it is taking this copy.
     takers: Vec<(RaftId, Duration)>,
 }
 
@@ -34,12 +41,12 @@ impl Giving {
     /// Notes that `taker` is being sent that piece.
     pub fn note(&mut self, taker: RaftId, piece: &Piece) {
         self.takers.retain(|(id, _)| *id != taker);
-        self.takers.extend(piece.next.map(|_| (taker, Duration::ZERO)));
+        self.takers.push((taker, piece.next.map_or(Duration::ZERO, |_| PATIENCE_MIN)));
     }
 
-    pub fn pass(&mut self, time: Duration) {
-        self.takers.iter_mut().for_each(|(_, silence)| *silence += time);
-        self.takers.retain(|(_, silence)| *silence <= SILENCE_MAX);
+    pub fn pass(&mut self, time: Duration, is_taking: impl Fn(RaftId) -> bool) {
+        self.takers.iter_mut().for_each(|(_, wait)| *wait = wait.saturating_sub(time));
+        self.takers.retain(|&(id, wait)| !wait.is_zero() || is_taking(id));
     }
 
     pub fn is_over(&self) -> bool {
@@ -54,13 +61,20 @@ pub(super) struct Taking {
     /// Donors are asked in turn, until one answers.
     fetches_sent: usize,
     retry_in: Duration,
+    /// How long all its pieces have taken. A silent donor is worth waiting for as long.
+    spent: Duration,
 }
 
 struct Partial {
     copy: TableCopy,
     donor: RaftId,
     cursor: Cursor,
+    /// The time since the last piece, and the part of it in which a donor was in touch.
     silence: Duration,
+    waited: Duration,
+    /// The least time that a piece has taken.
+    round_trip: Duration,
+    piece_records: u32,
 }
 
 /// The table as it was at `position`, from a donor in `term`.
@@ -77,12 +91,24 @@ pub(super) enum Progress {
 }
 
 impl Taking {
-    pub fn pass(&mut self, time: Duration) {
-        self.retry_in = self.retry_in.saturating_sub(time);
+    pub fn copying(&self) -> Option<Copying> {
+        self.partial.as_ref().map(Partial::copying)
+    }
+
+    pub fn pass(&mut self, time: Duration, peers: &Peers) {
         self.partial.take_if(|partial| {
+            let copying = partial.copying();
             partial.silence += time;
-            partial.silence > SILENCE_MAX
+            if peers.of(copying.table).any(|(_, it)| it.can_give) {
+                partial.waited += time;
+            }
+            peers.show_copy_gone(copying)
+                || partial.waited > self.spent.max(PATIENCE_MIN)
+                || partial.silence > LOG_KEPT_FOR
         });
+        if self.partial.as_ref().is_none_or(|it| peers.hears(it.donor.ordinal())) {
+            self.retry_in = self.retry_in.saturating_sub(time);
+        }
     }
 
     /// Whom to ask now, and for what.
@@ -90,31 +116,72 @@ impl Taking {
         if !self.retry_in.is_zero() {
             return None;
         }
-        let ((donor, table), cursor) = match &self.partial {
-            Some(partial) => ((partial.donor, partial.copy.table.id()), partial.cursor),
-            None => (donors[self.fetches_sent.checked_rem(donors.len())?], Cursor::default()),
-        };
-        self.fetches_sent += 1;
-        self.retry_in = if self.partial.is_some() { RETRY_AFTER } else { NEXT_DONOR_AFTER };
-        Some((donor, Fetch { table, cursor }))
+        if let Some(partial) = &self.partial {
+            self.retry_in = RETRY_AFTER;
+            return Some((partial.donor, partial.fetch()));
+        }
+        let (donor, table) = donors[self.fetches_sent.checked_rem(donors.len())?];
+        (self.fetches_sent, self.retry_in) = (self.fetches_sent + 1, NEXT_DONOR_AFTER);
+        Some((donor, Fetch { table, cursor: Cursor::default(), records_max: None }))
     }
 
     pub fn take(&mut self, donor: RaftId, piece: Piece) -> Progress {
-        let Piece { table: id, position, term, cursor, next, chunk } = piece;
-        let follows = |it: &mut Partial| {
-            (it.donor, it.copy.position.index, it.cursor) == (donor, position.index, cursor)
-        };
-        let mut copy = match self.partial.take_if(follows) {
-            Some(partial) => partial.copy,
-            None if cursor == Cursor::default() && self.partial.is_none() => {
-                TableCopy { table: Table::new(id), position, term }
-            }
-            None => return Progress::Ignored,
-        };
-        copy.table.absorb(chunk);
-        let Some(cursor) = next else { return Progress::Whole(Box::new(copy)) };
-        self.partial = Some(Partial { copy, donor, cursor, silence: Duration::ZERO });
+        let Piece { table, position, term, cursor, next, chunk } = piece;
+        let copying = Copying { donor, table, index: position.index };
+        let mut partial =
+            match self.partial.take_if(|it| (it.copying(), it.cursor) == (copying, cursor)) {
+                Some(mut partial) => {
+                    self.spent += partial.silence;
+                    partial.fit_pieces_to_link();
+                    partial
+                }
+                None if cursor == Cursor::default() && self.partial.is_none() => {
+                    Partial::new(donor, TableCopy { table: Table::new(table), position, term })
+                }
+                None => return Progress::Ignored,
+            };
+        partial.copy.table.absorb(chunk);
+        let Some(cursor) = next else { return Progress::Whole(Box::new(partial.copy)) };
+        (partial.cursor, partial.silence, partial.waited) =
+            (cursor, Duration::ZERO, Duration::ZERO);
         self.retry_in = RETRY_AFTER;
-        Progress::Next(Fetch { table: id, cursor })
+        Progress::Next(self.partial.insert(partial).fetch())
+    }
+}
+
+impl Partial {
+    fn new(donor: RaftId, copy: TableCopy) -> Self {
+        Self {
+            copy,
+            donor,
+            cursor: Cursor::default(),
+            silence: Duration::ZERO,
+            waited: Duration::ZERO,
+            round_trip: Duration::MAX,
+            piece_records: PIECE_RECORDS_MIN,
+        }
+    }
+
+    fn copying(&self) -> Copying {
+        Copying { donor: self.donor, table: self.copy.table.id(), index: self.copy.position.index }
+    }
+
+    fn fetch(&self) -> Fetch {
+        Fetch {
+            table: self.copy.table.id(),
+            cursor: self.cursor,
+            records_max: Some(self.piece_records),
+        }
+    }
+
+    /// Call it when a piece has come.
+    fn fit_pieces_to_link(&mut self) {
+        self.round_trip = self.round_trip.min(self.silence);
+        let records = match self.silence - self.round_trip {
+            time if time < PIECE_TIME => self.piece_records * 2,
+            time if time > PIECE_TIME * 2 => self.piece_records / 2,
+            _ => self.piece_records,
+        };
+        self.piece_records = records.clamp(PIECE_RECORDS_MIN, CHUNK_RECORDS_MAX);
     }
 }

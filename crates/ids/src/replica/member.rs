@@ -9,9 +9,9 @@ use raft::prelude::{ConfState, EntryType};
 use super::Settings;
 use super::consensus::Consensus;
 use super::copy::{Giving, TableCopy};
-use super::messages::{Fetch, Piece, RaftId, Report, names};
+use super::messages::{Copying, Fetch, Piece, RaftId, Report, names};
 use super::peers::Peers;
-use crate::{Entry, Service, Table};
+use crate::{CHUNK_RECORDS_MAX, Entry, Service, Table};
 
 /// A backlog is applied this much at a time, so that heartbeats are answered in between.
 const APPLY_BYTES_MAX: usize = 128 << 10;
@@ -118,7 +118,7 @@ impl Member {
         first_index.filter(|&first| first > self.consensus.committed() + 1)
     }
 
-    pub fn tick(&mut self, time: Duration, peers: &Peers, log_bytes_max: usize) {
+    pub fn tick(&mut self, time: Duration, peers: &Peers, settings: &Settings) {
         let (table, committed) = (self.table.id(), self.consensus.committed());
         self.last_commit = match self.last_commit {
             (index, since) if index == committed => (index, since.saturating_add(time)),
@@ -131,12 +131,15 @@ impl Member {
         peers.of(table).for_each(|(id, it)| self.consensus.resume(id, it.applied));
 
         let least = peers.least_applied(table).unwrap_or(self.applied).min(self.applied);
+        let log_bytes_max =
+            settings.log_bytes_max + settings.log_bytes_per_record * self.table.records() as usize;
         let log = self.consensus.log_mut();
         log.trim(least.saturating_sub(SPARE_ENTRIES), self.applied, log_bytes_max);
         let is_log_full = log.bytes() > log_bytes_max;
         let is_needed = self.consensus.is_leader() && self.applied < committed;
         self.giving.take_if(|giving| {
-            giving.pass(time);
+            let copying = Copying { donor: self.id, table, index: giving.position.index };
+            giving.pass(time, |taker| peers.is_taking(taker, copying));
             giving.is_over() || is_needed || (is_log_full && self.applied < committed)
         });
     }
@@ -168,7 +171,8 @@ impl Member {
     }
 
     /// The piece that `taker` asks for, if this replica can give it.
-    pub fn give(&mut self, taker: RaftId, Fetch { table, cursor }: Fetch) -> Option<Piece> {
+    pub fn give(&mut self, taker: RaftId, fetch: Fetch) -> Option<Piece> {
+        let Fetch { table, cursor, records_max } = fetch;
         let position = match &self.giving {
             Some(giving) => giving.position.clone(),
             None if self.can_give() => self.consensus.position().clone(),
@@ -177,11 +181,11 @@ impl Member {
         if table != self.table.id() || !names(&position.members, taker) {
             return None;
         }
-        let ((chunk, next), term) = (self.table.chunk(cursor), self.consensus.term());
+        let (chunk, next) = self.table.chunk(cursor, records_max.unwrap_or(CHUNK_RECORDS_MAX));
+        let term = self.consensus.term();
         let giving = self.giving.get_or_insert_with(|| Giving::new(position.clone()));
         let piece = Piece { table, position, term, cursor, next, chunk };
         giving.note(taker, &piece);
-        self.giving.take_if(|giving| giving.is_over());
         Some(piece)
     }
 

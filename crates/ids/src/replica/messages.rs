@@ -40,13 +40,20 @@ pub struct PeerMessage {
     pub(super) from: RaftId,
     #[n(1)]
     pub(super) body: Box<Body>,
+    #[n(2)]
+    pub(super) stamp: Option<Stamp>,
+}
+
+/// How far the sender's [exchange](super::exchanges) with one process has got.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(super) struct Stamp {
+    #[n(0)]
+    pub to: RaftId,
+    #[n(1)]
+    pub count: u64,
 }
 
 impl PeerMessage {
-    pub(super) fn new(from: RaftId, body: Body) -> Self {
-        Self { from, body: Box::new(body) }
-    }
-
     pub fn is_hello(&self) -> bool {
         matches!(*self.body, Body::Hello(_))
     }
@@ -79,6 +86,22 @@ pub(super) struct Hello {
     /// The latest rules by which it can apply an entry.
     #[n(2)]
     pub rules: Option<u32>,
+    #[n(3)]
+    pub copying: Option<Copying>,
+    /// It has no table, and sees [signs of another](super::rivals).
+    #[n(4)]
+    pub forbids_founding: Option<bool>,
+}
+
+/// The copy of which a replica has a part: that of a table as it was after the entry `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+pub(super) struct Copying {
+    #[n(0)]
+    pub donor: RaftId,
+    #[n(1)]
+    pub table: TableId,
+    #[n(2)]
+    pub index: u64,
 }
 
 impl Hello {
@@ -87,6 +110,7 @@ impl Hello {
         let gist = |it: &Report| (it.is_leader, it.can_give, it.can_lead);
         !self.hears.iter().eq(&last.hears)
             || self.report.as_ref().map(gist) != last.report.as_ref().map(gist)
+            || (self.copying, self.forbids_founding) != (last.copying, last.forbids_founding)
             || !self.members().eq(last.members())
     }
 
@@ -139,6 +163,8 @@ pub(super) struct Fetch {
     /// Where the piece begins.
     #[n(1)]
     pub cursor: Cursor,
+    #[n(2)]
+    pub records_max: Option<u32>,
 }
 
 /// A piece of the table as it was at `position`.

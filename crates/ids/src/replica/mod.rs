@@ -13,11 +13,13 @@
 
 mod consensus;
 mod copy;
+mod exchanges;
 mod log;
 mod member;
 mod messages;
 mod pacing;
 mod peers;
+mod rivals;
 #[cfg(any(test, feature = "sabotage"))]
 mod sabotage;
 #[cfg(test)]
@@ -36,10 +38,13 @@ use rand::{Rng, SeedableRng};
 
 use self::consensus::TICK;
 use self::copy::{Progress, TableCopy, Taking};
+use self::exchanges::{Age, Exchanges};
 use self::member::Member;
 pub use self::messages::PeerMessage;
-use self::messages::{Body, Hello, Piece, Position, RaftId, names};
+use self::messages::{Body, Hello, Piece, Position, RaftId, Stamp, names};
 use self::peers::Peers;
+pub use self::rivals::Found;
+use self::rivals::Rivals;
 use self::watchdog::Watchdog;
 use crate::table::RULES;
 use crate::{Output, Service, Table};
@@ -68,6 +73,9 @@ pub struct Settings {
     pub election_timeout: Duration,
     /// How much of the log is kept for replicas that are behind.
     pub log_bytes_max: usize,
+    /// How much more is kept for each record. A replica that can follow the log at all takes a copy
+    /// before the log has grown by that copy's size.
+    pub log_bytes_per_record: usize,
 }
 
 impl Settings {
@@ -78,6 +86,7 @@ impl Settings {
             lease: Duration::from_secs(600),
             election_timeout: Duration::from_millis(50),
             log_bytes_max: 512 << 20,
+            log_bytes_per_record: 256,
         }
     }
 }
@@ -106,6 +115,10 @@ pub struct Replica {
     random: SmallRng,
     state: State,
     peers: Peers,
+    exchanges: Exchanges,
+    rivals: Rivals,
+    /// It was a voter from its table's start.
+    is_founder: bool,
     taking: Taking,
     service: Service,
     is_draining: bool,
@@ -127,7 +140,16 @@ enum State {
     },
     Member(Box<Member>, Watchdog),
     /// It has given up its table, and does nothing more.
-    Stuck,
+    Stuck(Loss),
+}
+
+/// Why a replica has given up its table.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Loss {
+    #[error("the ID table has lost its majority")]
+    Majority,
+    #[error("this process has gone back to an old state, as if restored from a snapshot")]
+    OldState,
 }
 
 impl Replica {
@@ -142,6 +164,9 @@ impl Replica {
             random,
             state: State::Empty { founder_for: Duration::ZERO },
             peers: Peers::new(id, settings.replicas),
+            exchanges: Exchanges::default(),
+            rivals: Rivals::new(settings.replicas),
+            is_founder: false,
             taking: Taking::default(),
             service: Service::new(crate::Settings::with_lease(settings.lease)),
             is_draining: false,
@@ -154,16 +179,36 @@ impl Replica {
         }
     }
 
-    pub fn handle_peer(&mut self, now: Duration, PeerMessage { from, body }: PeerMessage) {
+    /// Does what an exit and a restart would.
+    pub fn start_over(&mut self, seed: u64) {
+        let old = mem::replace(self, Self::new(self.settings, seed));
+        old.rivals.found().enumerate().for_each(|(ordinal, it)| self.handle_found(ordinal, it));
+        self.is_draining = old.is_draining;
+    }
+
+    /// Notes how a dial to that ordinal has ended, or that its link has.
+    pub fn handle_found(&mut self, ordinal: usize, found: Found) {
+        self.rivals.note(ordinal, found);
+    }
+
+    pub fn handle_peer(&mut self, now: Duration, PeerMessage { from, body, stamp }: PeerMessage) {
         if from.ordinal() >= self.settings.replicas || from.ordinal() == self.settings.ordinal {
             return;
         }
         self.pass_time(now);
         #[cfg(any(test, feature = "sabotage"))]
         self.vote_if_sabotaged(&body);
+        let stamp = stamp.filter(|it| it.to == self.id);
+        let age = stamp.map_or(Age::Current, |it| self.exchanges.receive(from, it.count));
+        let is_deaf = age == Age::MessageIsOld || self.rival().is_some();
         match (*body, &mut self.state) {
-            (_, State::Stuck) => {}
-            (Body::Hello(hello), _) => {
+            (_, State::Stuck(_)) => {}
+            _ if age == Age::ReceiverIsOld => self.state = State::Stuck(Loss::OldState),
+            (Body::Raft(..), _) if is_deaf => {}
+            (Body::Hello(hello), state) => {
+                if let (Some(report), State::Empty { .. }) = (&hello.report, state) {
+                    self.rivals.hear(from, report);
+                }
                 self.peers.hear(from, hello);
                 self.service.set_rules(self.peers.common_rules());
             }
@@ -171,15 +216,17 @@ impl Replica {
             (Body::Raft(table, message), State::Member(member, _))
                 if table == member.table.id() =>
             {
-                member.consensus.step(message);
+                match member.consensus.has_forgotten(&message) {
+                    true => self.state = State::Stuck(Loss::OldState),
+                    false => member.consensus.step(message),
+                }
             }
             (Body::Forward(table, proposal), State::Member(it, _)) if table == it.table.id() => {
                 it.consensus.hurry();
                 self.service.handle_forwarded(proposal);
             }
-            (Body::Fetch(fetch), State::Member(member, watchdog)) => {
+            (Body::Fetch(fetch), State::Member(member, _)) => {
                 if let Some(piece) = member.give(from, fetch) {
-                    watchdog.reset();
                     self.send(from, Body::Piece(piece));
                 }
             }
@@ -195,7 +242,7 @@ impl Replica {
         self.service.handle_hang_up(caller);
     }
 
-    /// Hands over the lead, and never stands again.
+    /// Hands over the lead, and stands again only if no other can be elected.
     pub fn drain(&mut self) {
         self.is_draining = true;
     }
@@ -254,10 +301,17 @@ impl Replica {
     pub fn readiness(&self) -> Result<(), &'static str> {
         match self.state.member() {
             _ if self.is_draining => Err("it is stopping"),
-            Some(member) => member.readiness(),
-            None if self.peers.has_majority() => Err("it has no table yet"),
-            None => Err("it has no table, and hears from too few of --ids to get one"),
+            Some(member) => self.rival().map_or_else(|| member.readiness(), Err),
+            None => Err(self.rivals.complaint().unwrap_or(match self.peers.has_majority() {
+                true => "it has no table yet",
+                false => "it has no table, and hears from too few of --ids to get one",
+            })),
         }
+    }
+
+    /// Why it takes no part in its table, if it has founded that beside one of another list's.
+    fn rival(&self) -> Option<&'static str> {
+        self.rivals.complaint_of_absentee().filter(|_| self.is_founder)
     }
 
     /// Whether it is draining, and another leads or none can.
@@ -269,9 +323,12 @@ impl Replica {
         self.is_draining && self.state.member().is_none_or(is_relieved)
     }
 
-    /// Whether it has given up its table. Put a new replica in its place.
-    pub fn is_stuck(&self) -> bool {
-        matches!(self.state, State::Stuck)
+    /// Why it has given up its table, if it has. It must then [start over](Self::start_over).
+    pub fn loss(&self) -> Option<Loss> {
+        match self.state {
+            State::Stuck(loss) => Some(loss),
+            State::Empty { .. } | State::Member(..) => None,
+        }
     }
 
     /// The last entry of its log, and the last that it knows to be committed.
@@ -308,29 +365,30 @@ impl Replica {
     fn tick(&mut self, now: Duration, ticks: u32) {
         let time = TICK * ticks;
         self.peers.pass(time);
-        self.taking.pass(time);
+        self.rivals.pass(time, &self.peers);
+        self.taking.pass(time, &self.peers);
         match &mut self.state {
             State::Empty { founder_for } => {
-                *founder_for =
-                    if self.peers.may_found() { *founder_for + time } else { Duration::ZERO };
+                let may_found = self.peers.may_found() && !self.rivals.forbid_founding();
+                *founder_for = if may_found { *founder_for + time } else { Duration::ZERO };
                 let rank = if self.peers.is_lowest_empty() { 0 } else { self.settings.ordinal };
                 if *founder_for >= FOUNDING_DELAY + FOUNDING_STAGGER * rank as u32 {
                     self.found();
                 }
             }
             State::Member(member, watchdog) => {
-                member.consensus.tick(ticks, watchdog.stretch());
-                member.tick(time, &self.peers, self.settings.log_bytes_max);
+                member.consensus.tick(ticks, watchdog.stretch(self.settings.election_timeout));
+                member.tick(time, &self.peers, &self.settings);
                 if self.is_draining && member.consensus.is_leader() {
                     let willing = self.peers.of(member.table.id()).filter(|(_, it)| it.can_lead);
                     member.consensus.hand_over(willing.map(|(id, _)| id));
                 }
                 if watchdog.is_stuck(time, member, &self.peers) {
-                    self.state = State::Stuck;
+                    self.state = State::Stuck(Loss::Majority);
                     return;
                 }
             }
-            State::Stuck => return,
+            State::Stuck(_) => return,
         }
         self.fetch();
         self.say_hello(now);
@@ -345,10 +403,17 @@ impl Replica {
 
     /// Asks for a piece of a copy, if it needs one.
     fn fetch(&mut self) {
+        if let Some((donor, fetch)) = self.taking.ask(&self.donors()) {
+            self.send(donor, Body::Fetch(fetch));
+        }
+    }
+
+    /// The replicas that could give it a copy, if it needs one.
+    fn donors(&self) -> Vec<(RaftId, TableId)> {
         let (table, first_index) = match self.state.member() {
             Some(member) => match member.is_left_behind(&self.peers) {
                 Some(first_index) => (Some(member.table.id()), first_index),
-                None => return,
+                None => return Vec::new(),
             },
             None => (None, 0),
         };
@@ -357,10 +422,7 @@ impl Replica {
                 && (it.can_give && names(&it.members, self.id))
                 && it.applied + 1 >= first_index
         });
-        let donors = Vec::from_iter(donors.map(|(id, it)| (id, it.table)));
-        if let Some((donor, fetch)) = self.taking.ask(&donors) {
-            self.send(donor, Body::Fetch(fetch));
-        }
+        donors.map(|(id, it)| (id, it.table)).collect()
     }
 
     fn take(&mut self, donor: RaftId, piece: Piece) {
@@ -370,12 +432,9 @@ impl Replica {
             return;
         }
         match self.taking.take(donor, piece) {
-            Progress::Ignored => return,
+            Progress::Ignored => {}
             Progress::Next(fetch) => self.send(donor, Body::Fetch(fetch)),
             Progress::Whole(copy) => self.enter(*copy),
-        }
-        if let State::Member(_, watchdog) = &mut self.state {
-            watchdog.reset();
         }
     }
 
@@ -387,7 +446,10 @@ impl Replica {
                 true => return,
                 false => member.consensus.ballot(copy.term),
             },
-            _ => (copy.term, raft::INVALID_ID),
+            _ => {
+                self.is_founder = copy.position.members.voters.contains(&self.id.0);
+                (copy.term, raft::INVALID_ID)
+            }
         };
         let member = Member::new(self.id, &self.settings, copy, ballot);
         self.state = State::Member(Box::new(member), Watchdog::default());
@@ -396,14 +458,22 @@ impl Replica {
     /// Tells every replica of this one, at once if there is news.
     fn say_hello(&mut self, now: Duration) {
         let report = self.state.member().map(|member| member.report(self.is_draining));
-        let hello = Hello { hears: self.peers.heard(), report, rules: Some(RULES) };
+        let hello = Hello {
+            hears: self.peers.heard(),
+            rules: Some(RULES),
+            copying: self.taking.copying(),
+            forbids_founding: Some(report.is_none() && self.rivals.forbid_founding()),
+            report,
+        };
         let (last, due_at) = &self.last_hello;
         if now < *due_at && !hello.is_news_after(last) {
             return;
         }
-        let message = PeerMessage::new(self.id, Body::Hello(hello.clone()));
-        let others = (0..self.settings.replicas).filter(|&it| it != self.settings.ordinal);
-        self.actions.extend(others.map(|ordinal| Action::Send(ordinal, message.clone())));
+        for ordinal in (0..self.settings.replicas).filter(|&it| it != self.settings.ordinal) {
+            let stamp = self.peers.last_at(ordinal).map(|id| self.exchanges.stamp(id));
+            let body = Box::new(Body::Hello(hello.clone()));
+            self.actions.push(Action::Send(ordinal, PeerMessage { from: self.id, body, stamp }));
+        }
         self.last_hello = (hello, now + HELLO_INTERVAL);
     }
 
@@ -414,9 +484,8 @@ impl Replica {
         };
         let (from, table) = (self.id, member.table.id());
         member.consensus.settle(member.is_up_to_date() && !self.is_draining, |message| {
-            let ordinal = RaftId(message.to).ordinal();
-            let body = Body::Raft(table, message);
-            self.actions.push(Action::Send(ordinal, PeerMessage::new(from, body)));
+            let (to, body) = (RaftId(message.to), Body::Raft(table, message));
+            self.actions.push(Action::send(from, self.exchanges.stamp(to), body));
         });
         self.service.set_standing(now, Some(member.standing()));
         member.apply(&mut self.service);
@@ -438,7 +507,16 @@ impl Replica {
     }
 
     fn send(&mut self, to: RaftId, body: Body) {
-        self.actions.push(Action::Send(to.ordinal(), PeerMessage::new(self.id, body)));
+        self.actions.push(Action::send(self.id, self.exchanges.stamp(to), body));
+    }
+}
+
+impl Action {
+    fn send(from: RaftId, stamp: Stamp, body: Body) -> Self {
+        Self::Send(
+            stamp.to.ordinal(),
+            PeerMessage { from, body: Box::new(body), stamp: Some(stamp) },
+        )
     }
 }
 
@@ -446,7 +524,7 @@ impl State {
     fn member(&self) -> Option<&Member> {
         match self {
             Self::Member(member, _) => Some(member),
-            Self::Empty { .. } | Self::Stuck => None,
+            Self::Empty { .. } | Self::Stuck(_) => None,
         }
     }
 }

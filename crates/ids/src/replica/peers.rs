@@ -5,14 +5,14 @@ use std::time::Duration;
 use baton_protocol::table::TableId;
 use raft::prelude::ConfState;
 
-use super::messages::{Hello, RaftId, Report};
+use super::messages::{Copying, Hello, RaftId, Report};
 use crate::table::{FIRST_RULES, RULES};
 
 /// A replica that has been silent for longer is out of touch.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
 
 /// The log is kept for a replica that has been silent for so long. After that it needs a copy.
-const LOG_KEPT_FOR: Duration = Duration::from_secs(15);
+pub(super) const LOG_KEPT_FOR: Duration = Duration::from_secs(15);
 
 pub(super) struct Peers {
     me: RaftId,
@@ -26,6 +26,16 @@ struct Peer {
     silence: Duration,
 }
 
+/// What is known of a voter, or of the best majority of voters.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Presence {
+    /// Another process has its place, or it has entered another table.
+    Gone,
+    Silent,
+    /// By this replica, or by one that this one hears.
+    Heard,
+}
+
 impl Peers {
     pub fn new(me: RaftId, replicas: usize) -> Self {
         Self { me, heard: (0..replicas).map(|_| None).collect() }
@@ -37,6 +47,15 @@ impl Peers {
 
     pub fn pass(&mut self, time: Duration) {
         self.heard.iter_mut().flatten().for_each(|peer| peer.silence += time);
+    }
+
+    /// The process that last said hello from that place.
+    pub fn last_at(&self, ordinal: usize) -> Option<RaftId> {
+        self.heard[ordinal].as_ref().map(|peer| peer.id)
+    }
+
+    pub fn hears(&self, ordinal: usize) -> bool {
+        self.recent().any(|peer| peer.id.ordinal() == ordinal)
     }
 
     /// The replicas that this one has heard from lately.
@@ -76,7 +95,12 @@ impl Peers {
     /// Their earlier processes are then gone, so no earlier table can commit anything new.
     pub fn may_found(&self) -> bool {
         let is_invited = self.members().any(|(_, it)| it.members.voters.contains(&self.me.0));
-        !is_invited && self.is_majority(1 + self.empty().count())
+        let is_forbidden = self.recent().any(|peer| peer.hello.forbids_founding == Some(true));
+        !is_invited && !is_forbidden && self.has_empty_majority()
+    }
+
+    pub fn has_empty_majority(&self) -> bool {
+        self.is_majority(1 + self.empty().count())
     }
 
     /// Whether no replica that is in touch and has no table has a lower ordinal.
@@ -94,18 +118,40 @@ impl Peers {
         ConfState { voters: (0..self.heard.len()).map(voter).collect(), ..ConfState::default() }
     }
 
-    /// Whether so many of the table's voters are seen to be gone that the rest are no majority.
-    pub fn show_majority_lost(&self, table: TableId, members: &ConfState) -> bool {
-        let may_vote = |&&voter: &&u64| {
-            let voter = RaftId(voter);
-            let running = self.in_touch().map(|(id, _)| id).chain([self.me]);
-            running.clone().all(|id| id.ordinal() != voter.ordinal())
-                || self.eligible_for(table).chain([self.me]).any(|id| id == voter)
-        };
+    /// What is known of the voters that the table needs for a commit.
+    pub fn majority_of(&self, table: TableId, members: &ConfState) -> Presence {
         let halves = [&members.voters, &members.voters_outgoing];
-        halves
-            .iter()
-            .any(|it| !it.is_empty() && !self.is_majority(it.iter().filter(may_vote).count()))
+        let has_majority = |least: &Presence| {
+            let count = |it: &[u64]| {
+                it.iter().filter(|&&id| self.presence(table, RaftId(id)) >= *least).count()
+            };
+            halves.iter().all(|it| it.is_empty() || self.is_majority(count(it)))
+        };
+        [Presence::Heard, Presence::Silent].into_iter().find(has_majority).unwrap_or(Presence::Gone)
+    }
+
+    fn presence(&self, table: TableId, voter: RaftId) -> Presence {
+        let is_replaced = voter.ordinal() == self.me.ordinal() || self.hears(voter.ordinal());
+        match self.recent().find(|peer| peer.id == voter).map(|peer| &peer.hello.report) {
+            Some(Some(report)) if report.table != table => Presence::Gone,
+            Some(_) => Presence::Heard,
+            None if voter == self.me => Presence::Heard,
+            None if self.recent().any(|peer| peer.hello.hears.contains(&voter)) => Presence::Heard,
+            None if is_replaced => Presence::Gone,
+            None => Presence::Silent,
+        }
+    }
+
+    /// Whether the donor's last hello shows that it has that copy no more.
+    pub fn show_copy_gone(&self, Copying { donor, table, index }: Copying) -> bool {
+        let has_copy = |it: &Report| it.table == table && it.applied <= index;
+        let peer = self.heard[donor.ordinal()].as_ref();
+        peer.is_some_and(|it| it.id != donor || !it.hello.report.as_ref().is_some_and(has_copy))
+    }
+
+    /// Whether that process last said that it is taking this copy.
+    pub fn is_taking(&self, taker: RaftId, copying: Copying) -> bool {
+        self.awaited().any(|peer| peer.id == taker && peer.hello.copying == Some(copying))
     }
 
     /// The latest rules that every replica knows. One of an earlier release says hello before it is
@@ -115,11 +161,18 @@ impl Peers {
         rules.fold(RULES, u32::min)
     }
 
-    /// The least that any replica of this table has applied, of those for which the log is kept.
+    /// The least that any replica of this table has applied, or will have once its copy is whole.
     pub fn least_applied(&self, table: TableId) -> Option<u64> {
-        let peers = self.heard.iter().flatten().filter(|peer| peer.silence <= LOG_KEPT_FOR);
-        let reports = peers.filter_map(|peer| peer.hello.report.as_ref());
-        reports.filter(|it| it.table == table).map(|it| it.applied).min()
+        let applied = self.awaited().filter_map(|Peer { hello, .. }| {
+            let own = hello.report.as_ref().map(|it| (it.table, it.applied));
+            hello.copying.map(|it| (it.table, it.index)).or(own)
+        });
+        applied.filter(|&(its, _)| its == table).map(|(_, index)| index).min()
+    }
+
+    /// Those for which the log is kept.
+    fn awaited(&self) -> impl Iterator<Item = &Peer> {
+        self.heard.iter().flatten().filter(|peer| peer.silence <= LOG_KEPT_FOR)
     }
 
     fn recent(&self) -> impl Iterator<Item = &Peer> + Clone {

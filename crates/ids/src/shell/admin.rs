@@ -13,7 +13,7 @@ impl Admin for ReplicaShell {
     fn metrics(&self, _: Duration, metrics: &mut Metrics) {
         let is_leader = u8::from(self.replica.is_leader());
         metrics.gauge("table_is_leader", "Whether this replica leads the ID table", is_leader);
-        let help = "Tables that this replica has dropped, since they had lost their majority";
+        let help = "Tables that this replica has dropped, for a lost majority or its own old state";
         metrics.counter("tables_given_up", help, self.tables_given_up);
         let Some((table, raft)) = self.replica.table().zip(self.replica.overview()) else { return };
         let status = table.status();

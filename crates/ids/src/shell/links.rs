@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Call, Reply};
-use baton_runtime::{Connection, Frame, Link, Purpose, Secret, TAG_BYTES, net};
+use baton_runtime::{Connection, Frame, Link, OtherReplica, Purpose, Secret, TAG_BYTES, net};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
+
+use crate::replica::{Found, REPLICAS_MAX};
 
 /// The wait after a link that worked. It doubles with each failure, up to one of those below.
 const REDIAL_AFTER_MIN: Duration = Duration::from_millis(5);
@@ -76,6 +78,16 @@ pub(super) fn purpose(ordinal: usize, replicas: usize) -> Purpose {
     Purpose::Replica((replicas << 8 | ordinal) as u64)
 }
 
+/// What a dial that has failed so has found, for a list of that length.
+fn found_by(error: &io::Error, replicas: usize) -> Found {
+    let other = error.get_ref().and_then(|it| it.downcast_ref());
+    match other.map(|&OtherReplica(identity)| (identity >> 8) as usize) {
+        Some(length) if length == replicas => Found::OtherOrdinal,
+        Some(1..=REPLICAS_MAX) => Found::OtherLength,
+        _ => Found::Nobody,
+    }
+}
+
 /// Keeps a link to the replica with that ordinal, and never returns. Its address may change.
 pub async fn keep_link(
     addresses: Arc<[String]>,
@@ -83,7 +95,7 @@ pub async fn keep_link(
     secret: Secret,
     on_event: impl FnMut(LinkEvent),
 ) {
-    keep(Dialler::Client, &addresses, ordinal, &secret, on_event).await;
+    keep(Dialler::Client, &addresses, ordinal, &secret, on_event, drop).await;
 }
 
 pub(super) async fn keep<M: Frame>(
@@ -92,12 +104,14 @@ pub(super) async fn keep<M: Frame>(
     ordinal: usize,
     secret: &Secret,
     mut on_event: impl FnMut(LinkEvent<M>),
+    mut on_found: impl FnMut(Found),
 ) {
     let mut back_off = REDIAL_AFTER_MIN;
     loop {
         let error = match dialler.dial(addresses, ordinal, secret).await {
             Ok(connection) => {
                 let (link, pump) = Link::new();
+                on_found(Found::Replica);
                 on_event(LinkEvent::Up(ReplicaLink(link)));
                 let began = Instant::now();
                 let error = pump.run(connection, |it| on_event(LinkEvent::Messages(it))).await;
@@ -110,6 +124,7 @@ pub(super) async fn keep<M: Frame>(
             }
             Err(error) => error,
         };
+        on_found(found_by(&error, addresses.len()));
         let longest = match dialler {
             _ if error.kind() == io::ErrorKind::InvalidData => REDIAL_AFTER_REFUSAL,
             Dialler::Client => CLIENT_REDIAL_AFTER,

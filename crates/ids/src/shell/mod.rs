@@ -13,15 +13,20 @@ use std::time::Duration;
 use baton_protocol::CallerId;
 use baton_protocol::table::{Call, Standing};
 use baton_runtime::{Connection, Driver, Link, Secret, Shell, net};
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use tokio::net::TcpListener;
 
 use self::links::Dialler;
 pub use self::links::{LinkEvent, ReplicaLink, keep_link};
-use crate::replica::{Action, PeerMessage, Replica, Settings};
+use crate::replica::{Action, Loss, PeerMessage, Replica, Settings};
 
 /// A link to another replica is dialled again once its hellos have gone unanswered for so long.
 /// After a cut or a change of address, TCP would take seconds to notice.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// Other messages are answered this often, since on a slow link a hello may wait long behind them.
+const ANSWER_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct ReplicaShell {
     pub replica: Replica,
@@ -41,7 +46,7 @@ pub fn start(
     secret: &Secret,
 ) -> io::Result<Driver<ReplicaShell>> {
     let driver = Driver::start(ReplicaShell {
-        replica: Replica::new(settings, rand::random()),
+        replica: Replica::new(settings, seed()),
         settings,
         peers: addresses.iter().map(|_| None).collect(),
         callers: HashMap::new(),
@@ -50,15 +55,21 @@ pub fn start(
     })?;
     for ordinal in (0..addresses.len()).filter(|&it| it != settings.ordinal) {
         let (addresses, secret, driver) = (addresses.clone(), secret.clone(), driver.clone());
-        let on_event = move |event| {
-            let now = driver.now();
-            driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
-        };
         tokio::spawn(async move {
-            links::keep(Dialler::Replica, &addresses, ordinal, &secret, on_event).await;
+            let on_event = |event| {
+                let now = driver.now();
+                driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
+            };
+            let on_found = |it| driver.inspect(|shell| shell.replica.handle_found(ordinal, it));
+            links::keep(Dialler::Replica, &addresses, ordinal, &secret, on_event, on_found).await;
         });
     }
     Ok(driver)
+}
+
+/// From the kernel, since a process that is restored twice would draw the same number twice.
+fn seed() -> u64 {
+    OsRng.try_next_u64().expect("the kernel has random numbers")
 }
 
 /// Answers gateways, operators and the other replicas, for ever.
@@ -76,8 +87,11 @@ pub async fn serve(listener: TcpListener, secret: Secret, driver: Driver<Replica
 
 async fn answer_replica(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
     let (link, pump) = Link::new();
+    let mut answer_at = Duration::ZERO;
     let deliver = |messages: Vec<PeerMessage>| {
-        if messages.iter().any(PeerMessage::is_hello) {
+        let now = driver.now();
+        if now >= answer_at || messages.iter().any(PeerMessage::is_hello) {
+            answer_at = now + ANSWER_INTERVAL;
             link.send(&());
         }
         // What all links have read is settled together, and links get to write in between.
@@ -117,9 +131,9 @@ impl ReplicaShell {
     }
 
     /// Does what an exit and a restart would, and so needs no supervisor.
-    fn start_over(&mut self) {
-        tracing::warn!("the ID table has lost its majority: this replica drops its copy");
-        self.replica = Replica::new(self.settings, rand::random());
+    fn start_over(&mut self, loss: Loss) {
+        tracing::warn!("{loss}: this replica drops its copy");
+        self.replica.start_over(seed());
         self.callers.clear();
         self.tables_given_up += 1;
     }
@@ -157,8 +171,8 @@ impl Shell for ReplicaShell {
                 }
             }
         }
-        if self.replica.is_stuck() {
-            self.start_over();
+        if let Some(loss) = self.replica.loss() {
+            self.start_over(loss);
         }
         self.log_changes();
         Some(self.replica.wake_at())

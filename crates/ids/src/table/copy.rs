@@ -11,7 +11,7 @@ use super::record::Record;
 use super::{Table, Times};
 
 /// About 256 KB.
-const CHUNK_RECORDS_MAX: usize = 2048;
+pub const CHUNK_RECORDS_MAX: u32 = 2048;
 
 /// A part of a table.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -48,32 +48,33 @@ enum Place {
 impl Table {
     /// Returns one chunk, and where the next begins if there may be one. No entry may be applied
     /// between a copy's first chunk and its last. Equal tables give equal chunks.
-    pub fn chunk(&self, Cursor(place): Cursor) -> (Chunk, Option<Cursor>) {
+    pub fn chunk(&self, Cursor(place): Cursor, records_max: u32) -> (Chunk, Option<Cursor>) {
+        let records = records_max.clamp(1, CHUNK_RECORDS_MAX) as usize;
         let (part, next) = match place {
             Place::Start => {
                 let times = Part::Times(self.times, self.records.overflows_until);
                 (times, Some(Place::AfterLease(None)))
             }
-            Place::AfterLease(last) => self.lease_after(last),
-            Place::AfterRecord(last) => self.records_after(Some(last)),
+            Place::AfterLease(last) => self.lease_after(last, records),
+            Place::AfterRecord(last) => self.records_after(Some(last), records),
         };
         (Chunk(part), next.map(Cursor))
     }
 
-    fn lease_after(&self, last: Option<LeaseId>) -> (Part, Option<Place>) {
+    fn lease_after(&self, last: Option<LeaseId>, records: usize) -> (Part, Option<Place>) {
         let start = last.map_or(Bound::Unbounded, Bound::Excluded);
         match self.leases.range((start, Bound::Unbounded)).next() {
             Some((&id, lease)) => {
                 (Part::Lease(id, Box::new(lease.clone())), Some(Place::AfterLease(Some(id))))
             }
-            None => self.records_after(None),
+            None => self.records_after(None, records),
         }
     }
 
-    fn records_after(&self, last: Option<RequestKey>) -> (Part, Option<Place>) {
-        let records = self.records.after(last).take(CHUNK_RECORDS_MAX);
+    fn records_after(&self, last: Option<RequestKey>, count: usize) -> (Part, Option<Place>) {
+        let records = self.records.after(last).take(count);
         let records = Vec::from_iter(records.map(|(key, record)| (key, record.clone())));
-        let next = records.get(CHUNK_RECORDS_MAX - 1).map(|&(key, _)| Place::AfterRecord(key));
+        let next = records.get(count - 1).map(|&(key, _)| Place::AfterRecord(key));
         (Part::Records(records), next)
     }
 

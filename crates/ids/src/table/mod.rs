@@ -26,7 +26,7 @@ use baton_protocol::table::{
 use baton_protocol::{BodyDigest, RequestKey};
 use minicbor::{Decode, Encode};
 
-pub use self::copy::{Chunk, Cursor};
+pub use self::copy::{CHUNK_RECORDS_MAX, Chunk, Cursor};
 pub use self::entry::{Entry, Limits, Settings, UnknownRules};
 pub(crate) use self::entry::{FIRST_RULES, RULES};
 use self::lease::{Lease, Stage};
@@ -397,6 +397,10 @@ impl Table {
 impl Table {
     pub fn id(&self) -> TableId {
         self.id
+    }
+
+    pub(crate) fn records(&self) -> u64 {
+        self.records.len()
     }
 
     pub fn status(&self) -> Status {

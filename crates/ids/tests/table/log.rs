@@ -104,7 +104,7 @@ impl Log {
     pub fn chunks(&self) -> Vec<Vec<u8>> {
         let (mut chunks, mut cursor) = (Vec::new(), Some(Cursor::default()));
         while let Some(at) = cursor {
-            let (chunk, next) = self.table.chunk(at);
+            let (chunk, next) = self.table.chunk(at, baton_ids::CHUNK_RECORDS_MAX);
             chunks.push(minicbor::to_vec(chunk).unwrap());
             cursor = next;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_ids::replica::{Action, Replica, Settings};
+use baton_ids::replica::{Action, Found, Replica, Settings};
 use baton_protocol::CallerId;
 use baton_protocol::table::{Leader, Standing, Status};
 use rand::Rng;
@@ -80,6 +80,7 @@ impl ReplicaShell {
             if heard_at.take_if(|at| now > *at + SILENCE_MAX).is_some() {
                 self.peers.hang_up(peer, network);
             }
+            self.replica.handle_found(peer, heard_at.map_or(Found::Nobody, |_| Found::Replica));
         }
         self.peers.settle(network);
         self.greeted.drain(..).for_each(|socket| network.send(socket, Frame::Acknowledged(0)));
@@ -120,7 +121,7 @@ impl ReplicaShell {
     }
 
     pub(crate) fn is_stuck(&self) -> bool {
-        self.replica.is_stuck()
+        self.replica.loss().is_some()
     }
 }
 

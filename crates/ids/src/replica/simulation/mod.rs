@@ -2,6 +2,9 @@
 //!
 //! `REPLICA_SEEDS=0..10000 cargo test -p baton-ids simulation` runs other seeds than the usual few.
 
+mod lasting;
+mod snapshot;
+
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
@@ -15,6 +18,7 @@ use raft::prelude::Entry;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::snapshot::Input;
 use super::member::Member;
 use super::{Action, Body, PeerMessage, Replica, Settings};
 
@@ -31,8 +35,27 @@ enum Kills {
     Any,
 }
 
+/// What an operator chooses, and the load.
+#[derive(Clone, Copy, Debug)]
+struct Conditions {
+    election_timeout: u64,
+    lease: u64,
+    log_bytes_per_record: usize,
+    opens_per_call: u64,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        Self { election_timeout: 50, lease: 600_000, log_bytes_per_record: 0, opens_per_call: 3 }
+    }
+}
+
 struct Process {
     replica: Replica,
+    /// What it was started with, and all that it has been given since.
+    start: (Settings, u64),
+    inputs: Vec<Input>,
+    is_restored: bool,
     /// It is paused, or not yet started, until then.
     runs_at: u64,
     inbox: Vec<PeerMessage>,
@@ -56,11 +79,14 @@ struct World {
     now: u64,
     kills: Kills,
     is_sabotaged: bool,
+    conditions: Conditions,
     processes: Vec<Process>,
     /// Messages from the first ordinal to the second are lost.
     cuts: Vec<(usize, usize)>,
     /// What every message to each ordinal takes, beyond its own delay.
     latencies: [u64; 5],
+    /// For the ordinals behind a slow link: its bytes a millisecond, and the microsecond when it is free.
+    slow_links: BTreeMap<usize, (u64, u64)>,
     /// By the time of arrival.
     network: BTreeMap<u64, Vec<(usize, Vec<u8>)>>,
     /// The number of the gateway's next command in each table.
@@ -131,14 +157,20 @@ impl Judge {
 
 impl World {
     fn new(seed: u64, kills: Kills, is_sabotaged: bool) -> Self {
+        Self::under(Conditions::default(), seed, kills, is_sabotaged)
+    }
+
+    fn under(conditions: Conditions, seed: u64, kills: Kills, is_sabotaged: bool) -> Self {
         let mut world = Self {
             random: SmallRng::seed_from_u64(seed),
             now: 0,
             kills,
             is_sabotaged,
+            conditions,
             processes: Vec::new(),
             cuts: Vec::new(),
             latencies: [0; 5],
+            slow_links: BTreeMap::new(),
             network: BTreeMap::new(),
             next_commands: BTreeMap::new(),
             judge: Judge::default(),
@@ -153,13 +185,19 @@ impl World {
     fn process(&mut self, ordinal: usize, replicas: usize, delay_max: u64) -> Process {
         // With a short log, a replica that is paused or cut off soon needs a copy.
         let log_bytes_max = [16 << 10, 1 << 20][self.random.random_range(0..2)];
-        let settings = Settings { log_bytes_max, ..Settings::new(ordinal, replicas) };
-        let mut replica = Replica::new(settings, self.random.random());
+        let settings = Settings {
+            log_bytes_max,
+            log_bytes_per_record: self.conditions.log_bytes_per_record,
+            election_timeout: Duration::from_millis(self.conditions.election_timeout),
+            lease: Duration::from_millis(self.conditions.lease),
+            ..Settings::new(ordinal, replicas)
+        };
+        let mut process = Process::new((settings, self.random.random()));
         if self.is_sabotaged {
-            replica.vote_before_catching_up();
+            process.replica.vote_before_catching_up();
         }
-        let runs_at = self.now + self.random.random_range(0..=delay_max);
-        Process { replica, runs_at, inbox: Vec::new(), seen: (0, 0) }
+        process.runs_at = self.now + self.random.random_range(0..=delay_max);
+        process
     }
 
     fn restart(&mut self, ordinal: usize, delay_max: u64) {
@@ -201,7 +239,8 @@ impl World {
         let mut members = self.processes.iter().filter_map(|it| it.replica.state.member());
         let is_joint = members.any(|it| !it.members().voters_outgoing.is_empty());
         let others = self.processes.iter().enumerate().filter(|(ordinal, _)| *ordinal != victim);
-        let ready = others.filter(|(_, it)| it.replica.readiness().is_ok()).count();
+        let ready =
+            others.filter(|(_, it)| !it.is_restored && it.replica.readiness().is_ok()).count();
         let may_kill = self.kills == Kills::Any || ready > replicas / 2;
         if may_kill && self.one_in(if is_joint { kill_every / 20 } else { kill_every }) {
             self.counts.restarts_in_joint += usize::from(is_joint);
@@ -221,20 +260,23 @@ impl World {
         for ordinal in 0..self.processes.len() {
             let now = Duration::from_millis(self.now);
             let is_called = self.one_in(30);
-            let Process { replica, runs_at, inbox, .. } = &mut self.processes[ordinal];
+            let Process { replica, runs_at, inbox, inputs, .. } = &mut self.processes[ordinal];
             if self.now < *runs_at || (inbox.is_empty() && !is_called && now < replica.wake_at()) {
                 continue;
             }
             let was_behind = replica.state.member().map(|it| it.consensus.first_index());
             let has_piece = inbox.iter().any(|it| matches!(*it.body, Body::Piece(_)));
+            let mut input = Input { now, messages: inbox.clone(), calls: Vec::new() };
             inbox.drain(..).for_each(|message| replica.handle_peer(now, message));
             let first_index = replica.state.member().map(|it| it.consensus.first_index());
             self.counts.copies_by_members +=
                 usize::from(has_piece && was_behind.is_some() && first_index > was_behind);
             if is_called && let Some(table) = replica.table_id() {
                 let next = *self.next_commands.entry(table).or_default();
-                calls(table, next).for_each(|call| replica.handle_call(GATEWAY.0, call));
+                input.calls.extend(calls(table, next, self.conditions.opens_per_call));
+                input.calls.iter().for_each(|call| replica.handle_call(GATEWAY.0, call.clone()));
             }
+            inputs.push(input);
             for action in replica.poll_actions(now) {
                 self.act(ordinal, action);
             }
@@ -242,8 +284,8 @@ impl World {
             if let Some(member) = replica.state.member() {
                 self.judge.watch(self.now, member, seen);
             }
-            if replica.is_stuck() || replica.has_left() {
-                self.counts.given_up += usize::from(replica.is_stuck());
+            if replica.loss().is_some() || replica.has_left() {
+                self.counts.given_up += usize::from(replica.loss().is_some());
                 self.restart(ordinal, 0);
             }
         }
@@ -266,8 +308,14 @@ impl World {
                 let copies = if is_rough { self.random.random_range(0..3) } else { 1 };
                 for _ in 0..copies * usize::from(!self.cuts.contains(&(from, to))) {
                     let delay = self.random.random_range(1..if is_rough { 400 } else { 3 });
+                    let sent_at =
+                        self.slow_links.get_mut(&to).map_or(self.now, |(rate, free_at)| {
+                            *free_at =
+                                (*free_at).max(self.now * 1000) + bytes.len() as u64 * 1000 / *rate;
+                            *free_at / 1000
+                        });
                     self.network
-                        .entry(self.now + self.latencies[to] + delay)
+                        .entry(sent_at + self.latencies[to] + delay)
                         .or_default()
                         .push((to, bytes.clone()));
                 }
@@ -286,18 +334,26 @@ impl World {
                 _ => {}
             }
         }
-        panic!("the replicas did not recover");
+        for Process { replica, .. } in &self.processes {
+            let (id, members) = (replica.id.0, replica.state.member().map(Member::members));
+            let state = (replica.standing(), replica.log_ends(), replica.readiness());
+            println!("{id}: {state:?}, {members:?}");
+        }
+        panic!(
+            "the replicas did not recover, with {:?} and {:?}",
+            self.conditions, self.slow_links
+        );
     }
 }
 
 /// What a gateway sends again and again, so that the table changes and grows.
-fn calls(table: TableId, first: u64) -> impl Iterator<Item = Call> {
+fn calls(table: TableId, first: u64, opens: u64) -> impl Iterator<Item = Call> {
     let lease = GATEWAY.1;
     let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
     let open =
         |number: u64| Command::Open(Id::new(Tenant([0; 16]), &number.to_string()), None, None);
     let commands =
-        [Command::Renew(0)].into_iter().chain((first + 1..first + 4).map(open)).collect();
+        [Command::Renew(0)].into_iter().chain((first + 1..=first + opens).map(open)).collect();
     let proposals = [
         Proposal::Order(0, Order::Confirm { none_lost: true }),
         Proposal::Acquire { lease, lessee, tables_joined: 0 },

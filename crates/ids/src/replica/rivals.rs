@@ -1,0 +1,126 @@
+//! Signs of replicas that have another `--ids`, and so may keep another table.
+//!
+//! A majority of empty replicas proves that no table is left only among those with the same list.
+
+use std::time::Duration;
+
+use super::messages::{RaftId, Report};
+use super::peers::Peers;
+
+/// A replica that answers for so long and says no hello is dialling some other address. It is longer
+/// than a link to a silent one lasts.
+const UNHEARD_MAX: Duration = Duration::from_secs(2);
+
+const OTHER_LENGTH: &str = "a replica in --ids has a list of another length, and may keep another \
+    table: to change --ids, stop every replica, and then start them all with the new list";
+const OTHER_ORDINAL: &str = "it has no table, and a replica in --ids has another's place: give \
+    every node the same --ids, in the same order, and each replica its own --ordinal";
+const OTHER_ADDRESS: &str = "it has no table, and a replica answers it but never calls it, so may \
+    have another address in this place: give every node the same --ids, and check the firewall";
+const TWINS: &str = "it has no table, and replicas at other addresses keep one under the same \
+    ordinals: stop them, or give every node the same --ids";
+
+/// What the shell has found at another replica's address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Found {
+    #[default]
+    Nobody,
+    Replica,
+    OtherOrdinal,
+    OtherLength,
+}
+
+pub(super) struct Rivals {
+    /// By ordinal.
+    places: Vec<Place>,
+    /// The processes that have lately said that they have a table, each with how long ago.
+    keepers: Vec<(RaftId, Report, Duration)>,
+    has_empty_majority: bool,
+}
+
+#[derive(Clone, Default)]
+struct Place {
+    found: Found,
+    /// Silence does not take this back, since a replica that is cut off keeps its table.
+    has_other_length: bool,
+    /// For how long it has answered, since its last hello.
+    unheard_for: Duration,
+    was_ever_heard: bool,
+}
+
+impl Rivals {
+    pub fn new(replicas: usize) -> Self {
+        Self {
+            places: vec![Place::default(); replicas],
+            keepers: Vec::new(),
+            has_empty_majority: false,
+        }
+    }
+
+    pub fn note(&mut self, ordinal: usize, found: Found) {
+        let place = &mut self.places[ordinal];
+        place.found = found;
+        if found != Found::Nobody {
+            place.has_other_length = found == Found::OtherLength;
+        }
+    }
+
+    /// By ordinal.
+    pub fn found(&self) -> impl Iterator<Item = Found> {
+        self.places.iter().map(|place| place.found)
+    }
+
+    /// Unlike [`Peers`], it remembers two processes that have one ordinal.
+    pub fn hear(&mut self, id: RaftId, report: &Report) {
+        self.keepers.retain(|(other, ..)| *other != id);
+        self.keepers.push((id, report.clone(), Duration::ZERO));
+    }
+
+    pub fn pass(&mut self, time: Duration, peers: &Peers) {
+        self.keepers.iter_mut().for_each(|(.., silence)| *silence += time);
+        self.keepers.retain(|(.., silence)| *silence <= UNHEARD_MAX);
+        self.has_empty_majority = peers.has_empty_majority();
+        for (ordinal, place) in self.places.iter_mut().enumerate() {
+            if peers.hears(ordinal) {
+                (place.unheard_for, place.was_ever_heard) = (Duration::ZERO, true);
+            } else if place.found == Found::Replica {
+                place.unheard_for += time;
+            } else if place.unheard_for < UNHEARD_MAX {
+                place.unheard_for = Duration::ZERO;
+            }
+        }
+    }
+
+    /// Whether another table may be running, so that none may be founded.
+    pub fn forbid_founding(&self) -> bool {
+        let is_unheard = self.places.iter().any(|place| !place.unheard_for.is_zero());
+        is_unheard || self.hears_a_table() || self.complaint().is_some()
+    }
+
+    /// What an operator must mend before a table can be founded.
+    pub fn complaint(&self) -> Option<&'static str> {
+        let of_places = self.places.iter().find_map(|place| match place.found {
+            _ if place.has_other_length => Some(OTHER_LENGTH),
+            Found::OtherOrdinal => Some(OTHER_ORDINAL),
+            _ => (place.unheard_for >= UNHEARD_MAX).then_some(OTHER_ADDRESS),
+        });
+        of_places.or((self.has_empty_majority && self.hears_a_table()).then_some(TWINS))
+    }
+
+    /// Whether a majority of some table's voters still call this replica.
+    fn hears_a_table(&self) -> bool {
+        self.keepers.iter().any(|(_, Report { table, members, .. }, _)| {
+            let voters = self
+                .keepers
+                .iter()
+                .filter(|(id, it, _)| it.table == *table && members.voters.contains(&id.0));
+            voters.count() > self.places.len() / 2
+        })
+    }
+
+    /// For a founder: why its table must stand still, if one that was absent then has another list.
+    pub fn complaint_of_absentee(&self) -> Option<&'static str> {
+        let is_rival = |place: &Place| place.has_other_length && !place.was_ever_heard;
+        self.places.iter().any(is_rival).then_some(OTHER_LENGTH)
+    }
+}
