@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator
+from functools import cache
 from typing import Any
 from urllib.parse import parse_qs
 
@@ -10,6 +11,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
 from .grammars import names_a_special_token, special_ids
+from .hooks import find
 from .patterns import is_misread
 from .segments import OWNER
 from .trials import Grammar, Trials, Unfit, Untried
@@ -20,6 +22,23 @@ FIELDS += [b'"tools":', b'"allowed_token_ids":']
 # A grammar may end before the first, run on under the second, or need a token that the rest forbid.
 RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
 BAD_WORDS_LETTERS_MAX = 16 << 10
+# Any earlier turn has ended before so many of a prompt's last tokens.
+OWN_TURN_TOKENS = 4
+
+
+@cache
+def overlook_earlier_reasoning() -> None:
+    """Kimi's and DeepSeek's parsers would take an earlier turn's `</think>` to turn thinking off."""
+    from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
+
+    resolve = find(ChatCompletionRequest, "resolve_reasoning_ended", "parser", "prompt_token_ids")
+
+    def resolve_reasoning_ended(request: Any, parser: Any, prompt_token_ids: list[int]) -> Any:
+        if OWNER.get() and not request.continue_final_message:
+            prompt_token_ids = prompt_token_ids[-OWN_TURN_TOKENS:]
+        return resolve(request, parser, prompt_token_ids)
+
+    ChatCompletionRequest.resolve_reasoning_ended = resolve_reasoning_ended  # type: ignore[assignment, method-assign]
 
 
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:

@@ -20,7 +20,10 @@ from starlette.types import Message, Receive, Scope, Send
 from tokenizers import Tokenizer, decoders, models
 from transformers import AutoTokenizer, TokenizersBackend
 from trier import Trier
-from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
+from vllm.entrypoints.openai.chat_completion.protocol import (
+    ChatCompletionRequest,
+    ChatCompletionToolsParam,
+)
 from vllm.parser.parser_manager import ParserManager
 from vllm.renderers.online_derenderer import OnlineDerenderer, _seed_stream_state
 from vllm.tool_parsers.utils import get_json_schema_from_tools
@@ -28,7 +31,7 @@ from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from xgrammar import TokenizerInfo
 
 from baton_kv.grammars import special_ids
-from baton_kv.renders import render
+from baton_kv.renders import overlook_earlier_reasoning, render
 from baton_kv.routes import (
     Model,
     Routes,
@@ -80,6 +83,19 @@ def test_a_template_that_refuses_a_later_system_message_is_known_to() -> None:
     )
     assert _needs_system_first(tokenizer, [tokenizer.chat_template, strict])
     assert not _needs_system_first(tokenizer, [tokenizer.chat_template, None])
+
+
+def test_an_earlier_turns_reasoning_does_not_turn_thinking_off() -> None:
+    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
+    tokenizer.add_tokens(["<think>", "</think>"])
+    parser = ParserManager.get_parser(reasoning_parser_name="kimi_k2")(tokenizer)
+    history = "<think></think>Hi<|im_end|><|im_start|>user\nGo<|im_end|><|im_start|>assistant\n"
+    overlook_earlier_reasoning()
+    for ending in ["", "<think></think>\n\n"]:
+        request, prompt = ChatCompletionRequest(messages=[]), tokenizer.encode(history + ending)
+        assert request.resolve_reasoning_ended(parser, prompt), "vLLM's own clients are left alone"
+        with mock.patch("baton_kv.renders.OWNER"):
+            assert request.resolve_reasoning_ended(parser, prompt) == bool(ending)
 
 
 def test_no_listed_parser_converts_a_schema_before_its_trial() -> None:

@@ -116,6 +116,10 @@ impl Body {
         self.tools.format
     }
 
+    pub(crate) fn has_call(&self) -> bool {
+        self.calls > 0
+    }
+
     pub(crate) fn is_in_call(&self) -> bool {
         !matches!(self.state, State::Content)
     }

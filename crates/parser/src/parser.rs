@@ -26,7 +26,7 @@ pub struct Setup {
     pub has_grammar: bool,
     /// That grammar allows either calls or content, so only the answer's start can open a call.
     pub is_exclusive: bool,
-    /// What the content of an answer with no call must keep to.
+    /// What its content must keep to, unless it has only calls.
     pub constraint: Option<Constraint>,
 }
 
@@ -63,7 +63,7 @@ pub struct Parser {
     offsets: Offsets,
     /// Where the text of a draft that is read again was the first time.
     rereading: Offsets,
-    /// Unless a call has taken its place, with the content so far.
+    /// With the content so far.
     constraint: Option<(Constraint, String)>,
 }
 
@@ -169,7 +169,9 @@ impl Parser {
     /// Adds the last pieces.
     pub fn finish(&mut self, end: End, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
+        let has_call = self.body.as_ref().is_some_and(Body::has_call);
         match (&self.constraint, end) {
+            (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
             (Some((constraint, content)), End::Stop) => constraint.check(content),
             (Some((constraint, content)), End::StopString(_)) => constraint
                 .check(content)
@@ -184,20 +186,18 @@ impl Parser {
         pieces: &mut Vec<Piece>,
         read: impl FnOnce(&mut Self, &mut Pieces) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Some(constraint) = self.constraint.take() else {
+        let Some((constraint, mut content)) = self.constraint.take() else {
             return read(self, &mut Pieces(pieces));
         };
         let mut found = Vec::new();
         let result = read(self, &mut Pieces(&mut found));
-        self.constraint = Some(constraint);
         for piece in found {
-            match (&piece, &mut self.constraint) {
-                (Piece::Content(text), Some((_, content))) => content.push_str(text),
-                (Piece::CallStart { .. }, constraint) => *constraint = None,
-                _ => {}
+            if let Piece::Content(text) = &piece {
+                content.push_str(text);
             }
             Pieces(pieces).push(piece);
         }
+        self.constraint = Some((constraint, content));
         result
     }
 

@@ -1,7 +1,7 @@
 //! Keeps a gateway's catalog up with its workers, and finds a tokenizer for each model.
 //!
-//! A model keeps the first tokenizer that it is given. So no prompt that is under way can reach a
-//! worker with another vocabulary.
+//! A model keeps the first vocabulary that it is given, so no prompt that is under way can reach a
+//! worker with another. Its template and parsers change once those of all its renderers have.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -155,6 +155,16 @@ impl Cataloguer {
         self.state.lock().tokenizers.insert(name.clone(), kind(vllm.clone()));
         self.publish();
         self.driver.with(|shell, now| shell.gateway.set_vocabulary(now, &name, &vllm.identity));
+        let cataloguer = self.clone();
+        self.runtime.spawn(async move {
+            let mut vllm = vllm;
+            loop {
+                vllm = Arc::new(vllm.successor().await);
+                tracing::info!(model = &*name, "its renderers have a new template or new parsers");
+                cataloguer.state.lock().tokenizers.insert(name.clone(), kind(vllm.clone()));
+                cataloguer.publish();
+            }
+        });
     }
 }
 

@@ -135,7 +135,7 @@ const MAX_TOKENS: &[Field] =
 
 #[rustfmt::skip]
 const SAMPLING: &[Field] = &[
-    ("temperature", May(Between(0.0, SCALE_MAX))), ("top_p", May(Number)), ("top_k", May(Integer)),
+    ("temperature", May(Number)), ("top_p", May(Number)), ("top_k", May(Integer)),
     ("min_p", May(Number)), ("seed", May(Integer)), ("ignore_eos", May(Bool)),
     ("frequency_penalty", May(Number)), ("presence_penalty", May(Number)),
     ("repetition_penalty", May(Between(1.0 / SCALE_MAX, SCALE_MAX))),

@@ -2,11 +2,12 @@
 //! happens to a body under which one dies.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_gateway::{Code, Error, Suspects};
-use baton_protocol::{BodyDigest, Suspect, Tenant};
+use baton_protocol::{BodyDigest, CONTEXT_TOKENS_MAX, Suspect, Tenant};
 use baton_runtime::Mutex;
 use baton_runtime::client::Server;
 use bytes::Bytes;
@@ -45,6 +46,8 @@ const DIED: Error =
 pub(super) struct Renderers {
     /// Only a server with the same vocabulary and template has routes under this path.
     prefix: String,
+    /// That of the server that last answered. One may start again with another.
+    context_tokens: Mutex<Option<usize>>,
     /// In the order in which they are asked.
     servers: Mutex<Arc<[Server]>>,
     renders: Semaphore,
@@ -55,9 +58,10 @@ pub(super) struct Renderers {
 }
 
 impl Renderers {
-    pub(super) fn new(prefix: String, servers: Vec<Server>) -> Self {
+    pub(super) fn new(prefix: String, context_tokens: Option<usize>, servers: Vec<Server>) -> Self {
         Self {
             prefix,
+            context_tokens: Mutex::new(context_tokens),
             servers: Mutex::new(servers.into()),
             renders: Semaphore::new(RENDERS_MAX),
             queues: std::array::from_fn(|_| Semaphore::new(RENDERS_PER_QUEUE_MAX)),
@@ -68,6 +72,30 @@ impl Renderers {
 
     pub(super) fn set_servers(&self, servers: Vec<Server>) {
         *self.servers.lock() = servers.into();
+    }
+
+    pub(super) fn servers(&self) -> Arc<[Server]> {
+        self.servers.lock().clone()
+    }
+
+    pub(super) fn context_tokens(&self) -> Option<usize> {
+        self.context_tokens.lock().map(|it| it.min(CONTEXT_TOKENS_MAX))
+    }
+
+    /// Takes the context from a server's answer to a probe, if that has one, and returns it.
+    fn read_probe(&self, answer: &[u8]) -> Option<usize> {
+        let tokens = serde_json::from_slice::<usize>(answer).ok()?.min(CONTEXT_TOKENS_MAX);
+        Some(*self.context_tokens.lock().insert(tokens))
+    }
+
+    /// Whether every server says that it now has another vocabulary, template or parser.
+    pub(super) async fn have_all_changed(&self) -> bool {
+        let (servers, changed) = (self.servers(), AtomicUsize::new(0));
+        let count = |_: &Server| _ = changed.fetch_add(1, Ordering::Relaxed);
+        if let Ok((_, answer)) = find(&servers, &self.prefix, count).await {
+            self.read_probe(&answer);
+        }
+        changed.into_inner() == servers.len().max(1)
     }
 
     pub(super) async fn render(
@@ -89,7 +117,8 @@ impl Renderers {
             let query = on_behalf_of(tenant, &draft.cache_salt);
             let step = if draft.rendered_as == TOKENIZE { "" } else { "/render" };
             let path = format!("{}{step}?{query}", draft.rendered_as);
-            self.post(&path, std::mem::take(&mut draft.request)).await
+            let request = Bytes::from(std::mem::take(&mut draft.request));
+            self.post(&path, |context_tokens| draft.fitted(&request, context_tokens)).await
         };
         let rendered = limit.apply(render).await.flatten();
         if rendered == Err(DIED) {
@@ -101,8 +130,13 @@ impl Renderers {
         rendered.map_err(|error| draft.route.renamed(error))
     }
 
-    async fn post(&self, path: &str, json: Vec<u8>) -> Result<Bytes, Error> {
-        let (status, body) = self.send(&format!("{}{path}", self.prefix), json.into()).await?;
+    /// `json` makes the body for a server with that context.
+    async fn post(
+        &self,
+        path: &str,
+        json: impl FnMut(Option<usize>) -> Bytes,
+    ) -> Result<Bytes, Error> {
+        let (status, body) = self.send(&format!("{}{path}", self.prefix), json).await?;
         if status.is_success() {
             return Ok(body);
         }
@@ -131,12 +165,17 @@ impl Renderers {
 
     /// If a server dies or stalls, the body may be why. So another gets it only from one that was
     /// stopping, and has said so or has closed its port.
-    async fn send(&self, path: &str, json: Bytes) -> Result<(StatusCode, Bytes), Error> {
-        let servers = self.servers.lock().clone();
+    async fn send(
+        &self,
+        path: &str,
+        mut json: impl FnMut(Option<usize>) -> Bytes,
+    ) -> Result<(StatusCode, Bytes), Error> {
+        let servers = self.servers();
         for _ in &*servers {
             let found = find(&servers, &self.prefix, |server| self.ask_last(server)).await;
-            let (server, _) = found.map_err(|_| NO_ANSWER)?;
-            let answer = timeout(CALL_WAIT_MAX, server.call(path, Some(json.clone()))).await;
+            let (server, probe) = found.map_err(|_| NO_ANSWER)?;
+            let json = json(self.read_probe(&probe));
+            let answer = timeout(CALL_WAIT_MAX, server.call(path, Some(json))).await;
             match answer.map_err(|_| NO_ANSWER)? {
                 Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => {}
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
@@ -213,8 +252,6 @@ pub(super) async fn find(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
     use serde_json::json;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
@@ -269,7 +306,7 @@ mod tests {
         let servers =
             [fragile_renderer(bodies.clone()).await, fragile_renderer(bodies.clone()).await];
         let vllm = Vllm::meet(servers.into()).await.unwrap();
-        assert_eq!(vllm.renderers.post(CHAT, b"{}".into()).await, Err(DIED));
+        assert_eq!(vllm.renderers.post(CHAT, |_| "{}".into()).await, Err(DIED));
         assert_eq!(bodies.load(Ordering::Relaxed), 1);
     }
 
@@ -324,11 +361,12 @@ mod tests {
         let silent = Server::at(listener.local_addr().unwrap().to_string());
         for others in [vec![], vec![silent]] {
             vllm.set_servers([vec![starting().await], others].concat());
-            let answer = timeout(CALL_WAIT_MAX / 2, vllm.renderers.post(CHAT, b"{}".into())).await;
+            let answer =
+                timeout(CALL_WAIT_MAX / 2, vllm.renderers.post(CHAT, |_| "{}".into())).await;
             assert_eq!(answer, Ok(Err(Error::BUSY)));
         }
         vllm.set_servers(vec![starting().await, starting().await, renderer(|| Some(200)).await]);
-        assert!(vllm.renderers.post(CHAT, b"{}".into()).await.is_ok());
+        assert!(vllm.renderers.post(CHAT, |_| "{}".into()).await.is_ok());
     }
 
     #[tokio::test]
@@ -336,7 +374,7 @@ mod tests {
         let (other, own) =
             (renderer_whose_probe_gets(404, || None).await, renderer(|| Some(200)).await);
         let vllm = Vllm::meet(vec![other, own.clone()]).await.unwrap();
-        assert!(vllm.renderers.post(CHAT, b"{}".into()).await.is_ok());
+        assert!(vllm.renderers.post(CHAT, |_| "{}".into()).await.is_ok());
         assert_eq!(vllm.renderers.servers.lock()[0].address(), own.address());
     }
 

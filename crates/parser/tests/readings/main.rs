@@ -1,5 +1,7 @@
 //! Particular texts, each with its one right reading.
 
+mod checks;
+
 use baton_parser::*;
 use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
@@ -453,76 +455,6 @@ fn a_tokens_name_does_not_end_reasoning_and_only_a_call_keeps_a_special_one() {
     assert_eq!(show(pieces, &result), r#"(a</think>b)[w {"x": "<|im_start|></think>"}]!"#);
 }
 
-/// Why a strict call with that value fails, or nothing.
-fn objection(schema: &Value, value: &Value, definitions: Value) -> String {
-    let parameters = json!({"properties": {"x": schema}, "$defs": definitions});
-    let setup = Setup { tools: Some(tools("hermes", parameters, true)), ..Setup::default() };
-    let (pieces, result) = parse(setup, &hermes(&json!({"x": value}).to_string()), End::Stop);
-    assert_eq!(pieces.contains(&Piece::CallEnd), result.is_ok());
-    result.err().map(|it| it.to_string()).unwrap_or_default()
-}
-
-#[test]
-fn a_strict_call_ends_only_if_it_keeps_to_its_schema() {
-    let cases = json!([
-        [{"type": "integer"}, 1.0, 1.5], [{"type": ["string", "null"]}, null, 1],
-        [{"const": [1, {"a": 2}]}, [1.0, {"a": 2}], [1, {"b": 2}]], [{"enum": ["a", 1]}, 1, "1"],
-        [{"minimum": 2}, 2, 1.9], [{"maximum": 9007199254740992_u64}, 1, 9007199254740993_u64],
-        [{"exclusiveMinimum": 2}, 3, 2], [{"exclusiveMaximum": 2}, 1, 2], [{"multipleOf": 7}, 14, 15],
-        [{"minLength": 2}, "ab", "é"], [{"maxLength": 1}, "é", "ab"], [{"pattern": "^\\W$"}, "é", "a"],
-        [{"multipleOf": 0.01}, 19.99, 19.991], [{"type": "string", "nullable": true}, null, 1],
-        [{"uniqueItems": true}, Vec::from_iter(0..3000), [{"a": [1]}, {"a": [1.0]}]],
-        [{"allOf": [{"properties": {"a": {}}}], "unevaluatedProperties": false}, {"a": 1}, {"b": 1}],
-        [{"anyOf": [{"properties": {"a": false}}, {}], "unevaluatedProperties": false}, {}, {"a": 1}],
-        [{"pattern": "^(a+)+$"}, "aa", "a".repeat(100) + "!"],
-        [{"minItems": 1}, [1], []], [{"maxItems": 1}, [1], [1, 2]], [{"uniqueItems": true}, [1, 2], [1, 1.0]],
-        [{"prefixItems": [{"const": 1}], "items": {"const": 2}}, [1, 2], [1, 1]],
-        [{"contains": {"const": 1}}, [2, 1], [2]], [{"required": ["a"]}, {"a": 1}, {}],
-        [{"properties": {"a": {}}, "additionalProperties": false}, {"a": 1}, {"b": 1}],
-        [{"patternProperties": {"^a": {"const": 1}}}, {"b": 2}, {"ab": 2}],
-        [{"propertyNames": {"maxLength": 1}}, {"a": 1}, {"ab": 1}], [{"minProperties": 1}, {"a": 1}, {}],
-        [{"dependentRequired": {"a": ["b"]}}, {"b": 1}, {"a": 1}],
-        [{"anyOf": [{"const": 1}, {"const": 2}]}, 2, 3], [{"oneOf": [{"minimum": 1}, {"maximum": 2}]}, 3, 1],
-        [{"allOf": [{"minimum": 1}, {"maximum": 2}]}, 1, 3], [{"not": {"const": 1}}, 2, 1],
-        [{"if": {"const": 1}, "else": {"const": 2}}, 1, 3], [{"$ref": "#/$defs/one"}, 1, 2],
-        [{"properties": {"a": {"$ref": "file:///a.json"}}}, {}, {"a": 1}],
-    ]);
-    for case in cases.as_array().unwrap() {
-        let objection = |value| objection(&case[0], value, json!({"one": {"const": 1}}));
-        assert_eq!(objection(&case[1]), "", "{case}");
-        assert!(objection(&case[2]).contains("breaks"), "{case}");
-    }
-    let why = objection(&json!({"items": {"type": "string"}}), &json!(["a", 1]), json!({}));
-    assert_eq!(why, "the call of `w` breaks `type` at `$.x[1]`");
-}
-
-#[test]
-fn a_schema_that_would_take_for_ever_is_an_error() {
-    let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
-    let fork =
-        |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
-    let forks = Value::from_iter((0..60).map(fork).chain([("60".into(), json!({}))]));
-    for definitions in [forks, json!({"0": link(0)})] {
-        assert!(objection(&link(0), &json!(1), definitions.clone()).contains("too costly"));
-        let parameters = json!({"properties": {"x": link(0)}, "$defs": definitions});
-        let tools = Some(tools(QWEN, parameters, false));
-        assert_eq!(read(Setup { tools, ..Setup::default() }, &qwen("1")), "[w {!");
-    }
-}
-
-/// A replay needs no model, so its check would hold up every other client of that thread.
-#[test]
-fn a_short_call_cannot_buy_a_long_check() {
-    let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
-    let fork =
-        |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
-    let forks = Value::from_iter((0..14).map(fork).chain([("14".into(), json!({}))]));
-    assert!(objection(&link(0), &json!(1), forks).contains("too costly"));
-
-    let names = Vec::from_iter((0..250).map(|index| format!("country {index}")));
-    assert_eq!(objection(&json!({"items": {"enum": names}}), &json!(names), json!({})), "");
-}
-
 /// A parser that read its text again for each character would take hours over these.
 #[test]
 fn long_runs_of_near_markup_are_read_once() {
@@ -534,72 +466,6 @@ fn long_runs_of_near_markup_are_read_once() {
         let (pieces, _) = parse(reasoning(BeginsIn::Reasoning, setup), &text, End::Stop);
         assert!(show(&pieces, &Ok(())).len() >= 3 * run.len());
     }
-}
-
-#[test]
-fn a_strict_pattern_takes_any_space_for_a_space() {
-    let takes = |pattern, letter: char| {
-        objection(&json!({"pattern": pattern}), &json!(letter), json!({})).is_empty()
-    };
-    for letter in ('\0'..='\u{3001}').chain(['\u{fefe}', '\u{feff}', '\u{ff00}', '🦀']) {
-        let is_space = (letter.is_whitespace() && letter != '\u{85}') || letter == '\u{feff}';
-        assert_eq!([r"^\s$", r"^[\s]$", r"^[^\S]$"].map(|it| takes(it, letter)), [is_space; 3]);
-        assert_eq!([r"^\S$", r"^[^\s]$"].map(|it| takes(it, letter)), [!is_space; 2], "{letter:?}");
-    }
-    assert!(takes(r"^[\\s]$", 's') && !takes(r"^[\\s]$", ' ') && takes(r"^\[?\s$", '\u{a0}'));
-}
-
-#[test]
-fn a_strict_pattern_with_a_long_repeat_can_be_checked() {
-    for pattern in ["^[a-z]{1,1000}$", "^.{1,1000}$", r"^[\s\S]{1,1000}$"] {
-        let why =
-            |length| objection(&json!({"pattern": pattern}), &json!("a".repeat(length)), json!({}));
-        assert_eq!(why(900), "");
-        assert!(why(1001).contains("breaks `pattern`"));
-    }
-}
-
-/// It lacks `y`, whichever way `x` is read.
-#[test]
-fn a_loose_call_may_break_a_schema_that_is_behind_a_reference() {
-    let own = json!({"properties": {"x": {"type": ["string", "null"]}}, "required": ["y"]});
-    let link = json!({"$ref": "#/$defs/own"});
-    for mut schema in [json!({"anyOf": [link, {"required": ["z"]}]}), link] {
-        schema["$defs"] = json!({"own": own});
-        let setup = Setup { tools: Some(tools(QWEN, schema, false)), ..Setup::default() };
-        parse(setup, &qwen("null"), End::Stop).1.unwrap();
-    }
-}
-
-#[test]
-fn content_that_breaks_its_constraint_is_an_error_unless_its_limit_cut_it_off() {
-    let regex = |it: &str| Constraint::Regex(it.into());
-    for (constraint, right, wrong) in [
-        (regex(r"[1-9][\^*/+][1-9]"), "1^1", "1.1"),
-        (regex("a.|c"), "aé", "a\n"),
-        (regex(r"1\x20day"), "1 day", "1 days"),
-        (regex(r"[+-\d]\<"), "-<", ".<"),
-        (regex(r"[a&&[~~][--/]"), "[.", "b."),
-        (regex(r"[^]\W\D"), "\né٣", "aaa"),
-        (Constraint::Choice(["a".into(), "bc".into()].into()), "bc", "b"),
-        (Constraint::Schema(r#"{"maximum": 1}"#.into()), " 1\n", "2"),
-        (Constraint::Schema("{}".into()), "[1e999]", "[1"),
-    ] {
-        let setup = || Setup { constraint: Some(constraint.clone()), ..Setup::default() };
-        assert_eq!(read(setup(), right), right);
-        assert_eq!(read(setup(), wrong), format!("{wrong}!"));
-        assert!(parse(setup(), wrong, End::StopString("x")).1.is_err());
-        assert!(parse(setup(), wrong, End::Length).1.is_ok());
-    }
-}
-
-#[test]
-fn a_strict_call_that_no_grammar_held_is_not_trusted_to_keep_its_format() {
-    let tools = tools("hermes", json!({"properties": {"x": {"format": "date"}}}), true);
-    let setup = reasoning(BeginsIn::Reasoning, Setup { tools: Some(tools), ..Setup::default() });
-    let call = hermes(r#"{"x": "today"}"#);
-    assert!(read(setup.clone(), &format!("Hm{call}")).ends_with('!'));
-    assert!(read(setup, &format!("Hm</think>{call}")).ends_with(']'));
 }
 
 /// In each, a template writes two different answers as the same text.
