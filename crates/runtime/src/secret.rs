@@ -10,8 +10,13 @@ use blake3::{Hash, derive_key, keyed_hash};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::is_like_a_comment;
+
 const FORMAT: &str =
     "write one long random secret, or else a line `salt TEXT` and then one or two secrets";
+
+const COMMENT: &str = "a secret looks like a comment, and this file can have none: remove it, or \
+    choose a secret of letters and digits";
 
 type Key = [u8; 32];
 
@@ -43,11 +48,16 @@ impl Keys {
         let Some((first, secrets)) = lines.split_first() else {
             return Err(format!("is empty: {FORMAT}"));
         };
-        match (first.strip_prefix("salt "), secrets.len()) {
-            (None, 0) => Ok(Self::new(first, &[first])),
-            (Some(salt), 1 | 2) => Ok(Self::new(salt.trim(), secrets)),
-            _ => Err(FORMAT.into()),
+        let (salt, secrets) = match (first.strip_prefix("salt "), secrets.len()) {
+            (None, 0) => (*first, &lines[..]),
+            (Some(salt), 1 | 2) => (salt.trim(), secrets),
+            _ => return Err(FORMAT.into()),
+        };
+        let mut words = secrets.iter().flat_map(|line| line.split_whitespace());
+        if words.any(|word| word != salt && is_like_a_comment(word)) {
+            return Err(COMMENT.into());
         }
+        Ok(Self::new(salt, secrets))
     }
 }
 
@@ -126,6 +136,19 @@ impl From<Secret> for Keys {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_comment_is_no_secret() {
+        for line in ["# old", "#old", "// rotated", "old # revoked"] {
+            assert_eq!(
+                Secret::new("old").replace(&format!("salt old\nnew\n{line}\n")),
+                Err(COMMENT.into())
+            );
+        }
+        assert!(Keys::parse("# Put the secret here.\n").is_err());
+        // A fleet cannot change its salt, however that begins.
+        assert_eq!(Secret::new("//x").replace("salt //x\n//x\nnew\n"), Ok(()));
+    }
 
     #[test]
     fn secrets_change_and_hashes_do_not() {

@@ -7,15 +7,10 @@ use std::sync::Arc;
 
 use baton_gateway::{Code, Error, Terms};
 use baton_protocol::{Class, Tenant};
-use baton_runtime::{Mutex, Secret};
+use baton_runtime::{Mutex, Secret, is_like_a_comment};
 use http::{HeaderMap, header::AUTHORIZATION};
 
 use self::settings::{KeySettings, LINE, TenantSettings, is_setting};
-
-/// How other files begin a comment or a remark. Read as `TENANT KEY`, one would give a key that anyone
-/// could guess, or keep one that was meant to be revoked.
-const COMMENT_MARKS: [&str; 14] =
-    ["#", "//", "/*", "*", ";", "--", "::", "%", "!", "'", "\"", "<", "(", "["];
 
 const NOT_A_COMMENT: &str = "a tenant or a key looks like a comment: a comment needs a line of its \
     own, which begins with `#`. If it is none, begin it with a letter or a digit";
@@ -105,7 +100,7 @@ impl KeyFile {
     fn add(&mut self, secret: &Secret, line: &str) -> Result<(), String> {
         let words = Vec::from_iter(line.split_whitespace());
         let &[name, key, ref settings @ ..] = &words[..] else { return Err(LINE.into()) };
-        if ["REM", "rem"].contains(&name) || is_like_a_comment(name) || is_like_a_comment(key) {
+        if is_like_a_comment(name) || is_like_a_comment(key) {
             return Err(NOT_A_COMMENT.into());
         }
         if is_setting(name) || is_setting(key) {
@@ -127,10 +122,6 @@ impl KeyFile {
             }
         }
     }
-}
-
-fn is_like_a_comment(word: &str) -> bool {
-    COMMENT_MARKS.iter().any(|mark| word.starts_with(mark)) || !word.contains(char::is_alphanumeric)
 }
 
 /// Keyed with the cluster secret. Page origins, popularity counters, routes, IDs' keys and event
