@@ -5,7 +5,7 @@ A change is upheld if it is as strict as before, or if the old test was wrong an
 
 ## Not upheld
 
-These changes still stand.
+These changes stood at 0e5492c2. [They were undone later](bugs/the-judges-had-excuses-that-the-promises-do-not.md#the-eight-weakened-tests).
 
 | Change | Why not | What would mend it |
 |---|---|---|

@@ -1,4 +1,7 @@
-//! When the contract lets a request be refused, a stream end or wait, or a cancel fail.
+//! When a request may be refused, a stream end or wait, or a cancel fail.
+//!
+//! Each excuse lists the words of the manual that allow it, or the known issue that it stands for. A test
+//! fails once those are gone, so an excuse goes with its issue's fix.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -45,6 +48,8 @@ impl<'a> Excuses<'a> {
 
     /// What is left of that time without what can hold up the connection's stream. Other gateways'
     /// faults never can. The table's can only if the stream has to move: for a fault, or for a retry.
+    /// - promises.md: "Within 10 s after an overload or a fault, the fleet is itself again"
+    /// - id-table.md: "It cannot move"
     pub(crate) fn calm_parts(
         &self,
         record: &Record,
@@ -80,6 +85,8 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether a fault is reason for `busy` or `unavailable` before the first token.
+    /// - promises.md: "Within 10 s after an overload or a fault, the fleet is itself again"
+    /// - promises.md: "While a gateway cannot reach the table, or the table is new"
     pub(crate) fn may_refuse(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, time) = (ProcessId(connection.gateway), connection.sent..connection.ended);
         let first = &record.connections[0];
@@ -113,55 +120,52 @@ impl<'a> Excuses<'a> {
                         && joined.any(|it| self.may_be_unannounced(record, &(it.sent..time.end))))))
     }
 
-    /// If nothing of an answer survives, a retry may be an error. A sampled answer's must be. For the
-    /// fake model's it is one if generating the answer again takes longer than a first token may.
+    /// Whether no log of the answer may be within reach. A sampled answer's retry is then an error. The
+    /// fake model's is late, if generating the answer again takes longer than a first token may.
+    /// - known-issues.md: "a_sampled_answer_outlives_its_zone_by_default"
+    /// - known-issues.md: "a resume waits longer than Z3 or P5 allow"
     pub(crate) fn may_have_nothing_left(&self, record: &Record, retry: &Connection) -> bool {
         let (setup, gateway) = (&self.scenario.setup, ProcessId(retry.gateway));
         let is_lost_since = |since: Duration| {
-            retry.ended.saturating_sub(since) > RESUMABLE
-                || self
-                    .faults_in(since..retry.ended)
-                    .any(|it| self.concerns_streams(it, gateway, record.model))
+            self.faults_in(since..retry.ended)
+                .any(|it| self.concerns_streams(it, gateway, record.model))
         };
-        // A table's time may run slow, so it may know an ID for longer than its log is kept.
-        let mut served =
-            record.connections.iter().filter(|it| it.tokens > 0 && it.sent < retry.sent).peekable();
-        let is_overdue =
-            served.peek().is_some() && served.all(|it| it.ended + MEMORY < retry.ended);
         match setup.engine {
             Engine::Fake => {
                 setup.profile.step(1, 0) * retry.resumed_at > FIRST_TOKEN_LIMIT / 2
-                    && resumed_from(record, retry).is_some_and(|it| is_lost_since(it.last_token))
+                    && resumed_from(record, retry).is_some_and(|it| {
+                        retry.ended > it.last_token + RESUMABLE || is_lost_since(it.last_token)
+                    })
             }
             // A gateway that has had the answer keeps its log, so that one must be lost too.
             Engine::Sampling => {
-                is_overdue
-                    || record.connections.iter().any(|earlier| {
-                        let (owner, since) = (ProcessId(earlier.gateway), earlier.sent);
-                        let is_away =
-                            |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
-                        let life = self.history.tenure(owner, since);
-                        let has_given_up = earlier.tokens > 0
-                            && earlier.ended <= retry.ended
-                            && earlier.outcome == Outcome::Error(ErrorCode::Unavailable);
-                        // One that has gone on since may have been waiting for a worker then.
-                        let gap = earlier.longest_gap;
-                        let was_paused = (gap.began..gap.began + gap.length).contains(&retry.sent);
-                        let last_token = if was_paused { gap.began } else { earlier.last_token };
-                        !std::ptr::eq(earlier, retry)
-                            && since <= retry.ended
-                            && is_lost_since(last_token.max(since).min(retry.sent))
-                            && life.is_some_and(|it| {
-                                it.during.end.min(it.lapsed_at) <= retry.ended
-                                    || has_given_up
-                                    || self.faults_in(retry.sent..retry.ended).any(is_away)
-                            })
-                    })
+                record.connections.iter().any(|earlier| {
+                    let (owner, since) = (ProcessId(earlier.gateway), earlier.sent);
+                    let is_away =
+                        |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
+                    let life = self.history.tenure(owner, since);
+                    let has_given_up = earlier.tokens > 0
+                        && earlier.ended <= retry.ended
+                        && earlier.outcome == Outcome::Error(ErrorCode::Unavailable);
+                    // One that has gone on since may have been waiting for a worker then.
+                    let gap = earlier.longest_gap;
+                    let was_paused = (gap.began..gap.began + gap.length).contains(&retry.sent);
+                    let last_token = if was_paused { gap.began } else { earlier.last_token };
+                    !std::ptr::eq(earlier, retry)
+                        && since <= retry.ended
+                        && is_lost_since(last_token.max(since).min(retry.sent))
+                        && life.is_some_and(|it| {
+                            it.during.end.min(it.lapsed_at) <= retry.ended
+                                || has_given_up
+                                || self.faults_in(retry.sent..retry.ended).any(is_away)
+                        })
+                })
             }
         }
     }
 
     /// Whether the sample that a resume has the start of may have been forgotten, and so another drawn.
+    /// - promises.md: "Until 60 s after it ends"
     pub(crate) fn may_resume_a_forgotten_sample(
         &self,
         record: &Record,
@@ -173,6 +177,7 @@ impl<'a> Excuses<'a> {
 
     /// Whether a connection at another gateway may have taken the answer over. A sampled answer can go
     /// on at only one. But there it must go on.
+    /// - promises.md: "Of simultaneous duplicates, one completes"
     pub(crate) fn may_be_taken(&self, record: &Record, connection: &Connection) -> bool {
         let time = connection.sent..connection.ended;
         let is_a_rival = |it: &Connection| {
@@ -189,6 +194,9 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether a stream that has begun may end with `unavailable`.
+    /// - deploying.md: "Any still open or unread at the limit get `unavailable`"
+    /// - promises.md: "After nine tenths of its lease, a silent gateway ends its streams"
+    /// - known-issues.md: "a_stream_outlasts_over_a_minute_with_no_worker"
     pub(crate) fn may_give_up(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
         // Its time to drain ends with any fault after which it is to be started again, or to be gone.
@@ -216,6 +224,7 @@ impl<'a> Excuses<'a> {
 
     /// Whether the stream may have had to move, as its gateway reached neither the table nor any worker
     /// of another zone.
+    /// - zone-failures.md: "it reaches neither the ID table nor any worker of another zone"
     fn may_be_cut_off(&self, record: &Record, connection: &Connection) -> bool {
         let (setup, gateway) = (&self.scenario.setup, ProcessId(connection.gateway));
         let end = connection.ended..connection.ended;
@@ -248,6 +257,7 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether a cancel may end with no 200. `records` are all that have its ID.
+    /// - promises.md: "It gets 503 only if the table does not answer or is new"
     pub(crate) fn may_fail(&self, cancel: Cancel, records: &[&Record]) -> bool {
         let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
         let life = self.history.tenure(gateway, time.start);
@@ -301,6 +311,7 @@ impl<'a> Excuses<'a> {
     /// Whether the table may have yet to hear of an ID from the gateway that made it up. That one
     /// tells of it at its first token, or else when it is asked. If it never does, the ID is refused
     /// for a minute after its lease.
+    /// - known-issues.md: "a_made_up_id_that_the_table_never_heard_of_can_be_retried_from_its_start"
     fn may_be_unannounced(&self, record: &Record, time: &Range<Duration>) -> bool {
         let first = &record.connections[0];
         let maker = ProcessId(first.gateway);
@@ -389,6 +400,20 @@ mod tests {
         first.ended = Duration::from_secs(5);
         first.last_token = first.last_token.min(first.ended);
         Excuses::new(scenario, &world.history).may_give_up(&records[0], &records[0].connections[0])
+    }
+
+    #[test]
+    fn the_manual_still_says_what_each_excuse_quotes() {
+        let lines = include_str!("excuses.rs").lines();
+        let quotes = lines.filter_map(|it| it.trim().strip_prefix("/// - ")?.split_once(": \""));
+        let quotes = Vec::from_iter(quotes);
+        assert!(!quotes.is_empty());
+        for (page, words) in quotes {
+            let path = format!("{}/../../docs/{page}", env!("CARGO_MANIFEST_DIR"));
+            let (text, words) =
+                (std::fs::read_to_string(path).unwrap(), words.trim_end_matches('"'));
+            assert!(text.contains(words), "{page} no longer says {words:?}: delete its excuse");
+        }
     }
 
     #[test]

@@ -107,10 +107,14 @@ fn an_answer_that_ended_unread_just_before_the_loss_does_not_go_on_past_its_end(
 }
 
 /// The two prefill workers that are left would need 4 s.
+fn pause_of_a_busy_fleet() -> Duration {
+    let scenario = three_zones([3, 12]).sending(MODEST, ask(3000, 350), every(7, 1000..9500));
+    scenario.through(ZoneFailure::Killed).longest_gap()
+}
+
 #[test]
 fn decoding_workers_help_to_compute_the_lost_streams_again() {
-    let scenario = three_zones([3, 12]).sending(MODEST, ask(3000, 350), every(7, 1000..9500));
-    let pause = scenario.through(ZoneFailure::Killed).longest_gap();
+    let pause = pause_of_a_busy_fleet();
     assert!(pause < Duration::from_secs(2), "{pause:?}");
 }
 
@@ -144,6 +148,13 @@ fn requests_keep_away_from_a_zone_that_lags_or_that_only_clients_reach() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "it paused for")]
+    fn a_busy_fleets_lost_streams_go_on_within_a_second_and_a_half() {
+        let pause = pause_of_a_busy_fleet();
+        assert!(pause < Duration::from_millis(1500), "it paused for {pause:?}");
+    }
 
     #[test]
     #[should_panic(expected = "a stream was lost")]

@@ -7,9 +7,13 @@ use crate::record::{Connection, ErrorCode, Fate, Outcome, Record};
 
 const GOOD_AGAIN_SECONDS_MAX: u64 = 60;
 
+/// I1: losing a minority of the replicas costs "under 0.2 s of refusals".
+const ELECTION: Duration = Duration::from_millis(200);
+
 impl Judge<'_> {
     pub(super) fn outlives_zone(&mut self) {
         self.no_failure_outside_the_zone();
+        self.refusals_only_in_the_election();
         let (score, during) = (&self.history.tally.score, &self.history.injected[0].during);
         let since = during.start..Duration::MAX;
         let failed: u64 = score.seconds(&since).map(|it| it.streams_failed).sum();
@@ -31,7 +35,22 @@ impl Judge<'_> {
         }
     }
 
-    /// `unavailable` may refuse a request, as during the election, or end a stream at a gateway of the
+    fn refusals_only_in_the_election(&mut self) {
+        let inside = Vec::from_iter(outages(self.history).map(|it| it.gateway));
+        let lost_at = self.history.injected[0].during.start;
+        let is_needless = |it: &&Connection| {
+            it.outcome == Outcome::Error(ErrorCode::Unavailable)
+                && !inside.contains(&it.gateway)
+                && (it.ended < lost_at || it.sent > lost_at + ELECTION)
+        };
+        let connections = self.records().flat_map(|it| &it.connections);
+        let sent = Vec::from_iter(connections.filter(is_needless).map(|it| it.sent));
+        let last = sent.iter().max().map_or(String::new(), |it| format!(", the last at {it:.1?}"));
+        let figures = format!("{} outside the zone and its election{last}", sent.len());
+        self.require_speed("unavailable", sent.is_empty(), figures);
+    }
+
+    /// `unavailable` may refuse a request, which is judged apart, or end a stream at a gateway of the
     /// zone. Its client then asks again, and that must not fail.
     fn no_failure_outside_the_zone(&mut self) {
         let inside = Vec::from_iter(outages(self.history).map(|it| it.gateway));
