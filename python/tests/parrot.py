@@ -49,13 +49,8 @@ class Parrot(AdapterLogitsProcessor):
         return force
 
 
-def saying(text: str) -> str:
-    """Words for a prompt, which make `Echo` write that text."""
-    return f"Say {text.encode().hex()}."
-
-
 class Echo(Parrot):
-    """It only favours the next token of its text, so a grammar's mask still wins."""
+    """Writes the text that its prompt has in hex. It only favours each token, so a grammar's mask still wins."""
 
     def new_req_logits_processor(self, params: Any) -> Callable[..., Any]:
         def favour(prompt: list[int], written: list[int], logits: Any) -> Any:

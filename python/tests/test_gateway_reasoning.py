@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Iterator
+from importlib.util import find_spec
 from itertools import product
 from pathlib import Path
 
@@ -11,7 +12,6 @@ import pytest
 from clients import Json, chat
 from fleet import HTTP, MODEL, PATIENCE_S
 from gateway import Fleet, behind_gateways, engine, plainly
-from parrot import saying
 
 QUESTION = plainly(chat("What is the capital of France?"))
 HIDDEN = {"include_reasoning": False}
@@ -23,6 +23,7 @@ REASONED = {
 UNTHINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 # A request can make the template end as another model's does.
 OPENING = "{{ opening | default('') }}"
+CAN_ECHO = bool(find_spec("vllm.v1.sample.logits_processor"))
 
 PATH = {"type": "object", "properties": {"path": {"type": "string"}}, "required": ["path"]}
 CALL = '<tool_call>\n{"name": "rm", "arguments": {"path": "a"}}\n</tool_call>'
@@ -57,7 +58,8 @@ def fleet(logs: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Flee
     respell(model := tmp_path_factory.mktemp("model"))
     engines = [engine(it, logs, it, model=model) for it in ("kv_producer", "kv_consumer")]
     for vllm in engines:
-        vllm.command += ["--reasoning-parser", "qwen3", "--logits-processors", "parrot:Echo"]
+        vllm.command += ["--reasoning-parser", "qwen3"]
+        vllm.command += ["--logits-processors", "parrot:Echo"] * CAN_ECHO
         vllm.command += ["--chat-template", (MODEL / "chat_template.jinja").read_text() + OPENING]
         vllm.environment["PYTHONPATH"] += f":{Path(__file__).parent}"
     with behind_gateways(engines, 1, "--ttft-objective=1m") as fleet:
@@ -160,6 +162,13 @@ def test_a_parsed_answer_keeps_a_tag_that_its_grammar_spells(fleet: Fleet) -> No
     body = QUESTION | {"structured_outputs": {"choice": ["a</think>b"]}, "logit_bias": {"4": 100}}
     answer = choice(fleet.gateways[0].api, "chat/completions", body | {"max_tokens": 40})
     assert answer["message"]["content"] == "a</think>b"
+
+
+def saying(text: str) -> str:
+    """Words for a prompt, which make the model write that text."""
+    if not CAN_ECHO:
+        pytest.skip("this version of vLLM cannot load `parrot`")
+    return f"Say {text.encode().hex()}."
 
 
 def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, str, int]:
