@@ -5,13 +5,16 @@
 //! etcd refuses it, waits long for a new one, and after a failure waits longer still.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::client::Connection;
+use super::client::{CALL_TIMEOUT, Connection};
 use super::grpc::Status;
-use super::messages::Login;
+use super::messages::{Lease, Login};
+use super::servers::{Endpoint, Servers};
 use super::{DIRECTORY, jittered};
 
 /// One core of etcd's takes about this long over 1,000 logins.
@@ -24,8 +27,17 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(60);
 /// A call is stuck if one that began this much later has been answered for this long.
 const OVERTAKEN_BY: Duration = Duration::from_secs(1);
 
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Opens connections that have logged in. Clones share one token.
+#[derive(Clone)]
+pub(super) struct Access {
+    servers: Servers,
+    session: Arc<Mutex<Session>>,
+}
+
 #[derive(Default)]
-pub(super) struct Session {
+struct Session {
     /// What the rest is about.
     login: Login,
     token: Option<String>,
@@ -38,13 +50,43 @@ struct Failure {
     retry_at: Instant,
 }
 
+impl Access {
+    pub(super) fn to(servers: Servers) -> Self {
+        Self { servers, session: Arc::default() }
+    }
+
+    pub(super) fn endpoints(&self) -> &[Endpoint] {
+        &self.servers.endpoints
+    }
+
+    /// It renews `lease` meanwhile: a login may take longer than that lasts, and a renewal needs none.
+    pub(super) async fn open(
+        &self,
+        endpoint: &Endpoint,
+        lease: Option<&Lease>,
+    ) -> io::Result<Connection> {
+        let anonymous = Connection::open(&self.servers, endpoint).await?;
+        let Some(login) = timeout(CALL_TIMEOUT, self.servers.login()).await?? else {
+            return Ok(anonymous);
+        };
+        let token = async { self.session.lock().await.token(&anonymous, login).await };
+        let renew = async {
+            let (mut etcd, lease) = (anonymous.with_token(None), lease?);
+            loop {
+                _ = etcd.renew(lease).await;
+                sleep(RENEWAL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            token = token => Ok(anonymous.with_token(token?)),
+            Some(never) = renew => never,
+        }
+    }
+}
+
 impl Session {
     /// A token that this server accepts, or `None` if it has no logins, as after losing its disk.
-    pub(super) async fn token(
-        &mut self,
-        anonymous: &Connection,
-        login: Login,
-    ) -> io::Result<Option<String>> {
+    async fn token(&mut self, anonymous: &Connection, login: Login) -> io::Result<Option<String>> {
         if self.login != login {
             *self = Self { login, ..Self::default() };
         }

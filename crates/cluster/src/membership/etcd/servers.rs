@@ -8,14 +8,12 @@ use std::{fmt, io};
 
 use http::Uri;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Mutex;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use super::login::Session;
 use super::messages::Login;
 use crate::membership::disk;
 
@@ -46,9 +44,6 @@ pub struct Servers {
     /// Holds `USER:PASSWORD`, for an etcd that asks for a login.
     #[arg(long, value_name = "FILE", env = "BATON_ETCD_LOGIN")]
     etcd_login: Option<PathBuf>,
-    /// Clones share it.
-    #[arg(skip)]
-    pub(super) session: Arc<Mutex<Session>>,
 }
 
 /// One etcd server.
@@ -82,7 +77,7 @@ impl Servers {
 
     /// The flags that give another process these settings.
     pub fn flags(&self) -> Vec<OsString> {
-        let Self { endpoints, etcd_ca, etcd_cert, etcd_key, etcd_login, session: _ } = self;
+        let Self { endpoints, etcd_ca, etcd_cert, etcd_key, etcd_login } = self;
         let mut flags = Vec::from_iter(endpoints.iter().map(|it| format!("--etcd={it}").into()));
         for (name, file) in
             [("ca", etcd_ca), ("cert", etcd_cert), ("key", etcd_key), ("login", etcd_login)]
