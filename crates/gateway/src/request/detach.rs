@@ -227,6 +227,7 @@ impl Request {
     /// The source that was asked has no log, or is silent.
     pub(super) fn miss_log(&mut self, context: &mut Context, miss: Miss) {
         let has_asked_holders = matches!(self.state, State::Detaching(Asked::Holders));
+        self.details.reminders.kept_on = None;
         let search = self.details.search.take_if(|_| has_asked_holders);
         self.end_attempt(context);
         let Takeover::Detaching { owner, source, .. } = &self.takeover else { return };

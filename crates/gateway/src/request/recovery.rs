@@ -153,6 +153,13 @@ impl Request {
         }
     }
 
+    /// If not, a swap would hold its tokens until the table was back.
+    pub(super) fn can_swap(&self, context: &Context) -> bool {
+        self.takeover.may_deliver()
+            && context.ids.is_answering(context.now)
+            && context.ids.table_in_doubt(context.now, self.key()).is_none()
+    }
+
     /// Notes when the log began to wait for a swap, and how much of it is the last owner's.
     fn begin_swapping(&mut self, context: &Context) {
         if !self.takeover.is_swapping() {

@@ -1,23 +1,43 @@
 //! Keeps the other copies of a log alive while its answer waits, whatever it waits for.
 //!
 //! Its decode and its backup's holder each drop a log that they hear no more of. So an answer that makes no
-//! tokens reminds them, or it would be lost with its gateway alone.
+//! tokens reminds them, or it would be lost with its gateway alone. If that decode goes, another is given the log.
+
+use std::time::Duration;
+
+use baton_protocol::table::Version;
+use baton_protocol::{AttemptId, Call, Logprobs, Park};
 
 use super::{Context, Request, State};
+use crate::LinkId;
 use crate::backups::REMINDER_INTERVAL;
+
+#[derive(Default)]
+pub(super) struct Reminders {
+    due_at: Option<Duration>,
+    /// The link on which its decode was last known to have the log. A later link may lead to a new process.
+    pub(super) kept_on: Option<LinkId>,
+    /// The call that has offered another decode the log of that version.
+    offer: Option<(AttemptId, Version)>,
+}
 
 impl Request {
     pub(super) fn send_reminders(&mut self, context: &mut Context) {
+        if let Some(stream) = self.state.stream() {
+            self.details.reminders.kept_on = Some(stream.decode);
+        }
         if matches!(self.state, State::Streaming(_) | State::Moving(_)) || !self.has_begun_here() {
-            self.details.reminder_due_at = None;
+            self.details.reminders =
+                Reminders { kept_on: self.details.reminders.kept_on, ..Reminders::default() };
             return;
         }
         let next_at = context.now + REMINDER_INTERVAL;
-        if *self.details.reminder_due_at.get_or_insert(next_at) > context.now {
+        if *self.details.reminders.due_at.get_or_insert(next_at) > context.now {
             return;
         }
-        self.details.reminder_due_at = Some(next_at);
+        self.details.reminders.due_at = Some(next_at);
         self.keep_log(context);
+        self.offer_log(context);
         // Its decode may have lost the log by now, so it is backed up in whichever zone that is.
         let kind = self.backup_kind().filter(|_| context.backups.knows_another_zone());
         context.backups.extend(kind.map(|it| it.reminder(self.key(), self.body(), self.log())));
@@ -28,6 +48,51 @@ impl Request {
         if let Some(stream) = self.source().filter(|_| self.has_begun_here()) {
             context.router.keep_log(context.now, stream);
         }
+    }
+
+    /// Gives the log to another decode, if its own has gone or is going.
+    fn offer_log(&mut self, context: &mut Context) {
+        let is_kept =
+            self.details.reminders.kept_on.is_some_and(|it| context.router.still_keeps_logs(it));
+        let (Some(version), Some(origin), false) =
+            (self.version_to_park(context), self.log().origin, is_kept)
+        else {
+            return;
+        };
+        let (chat, attempt) = (&self.details.chat, self.slot.attempt(context.next_serial()));
+        let Some(decode) = context.router.choose_keeper(origin.engine, attempt) else { return };
+        let (tokens, logprobs) = (&self.log().tokens, Logprobs::of(&self.log().logprobs));
+        if context.admission.logs.may_send_log(self.log().weight()) {
+            let park = Park {
+                attempt,
+                stream: context.stream_of(attempt),
+                tenant: chat.tenant,
+                key: chat.key,
+                log: context.cipher.seal(chat.key, chat.prompt.name(), tokens, logprobs),
+                finish: self.log().finish,
+            };
+            context.router.tell(decode, Call::Park(park));
+            self.details.reminders.offer = Some((attempt, version));
+        }
+    }
+
+    /// That decode has the log, so the table is to name it.
+    pub(crate) fn handle_parked(&mut self, context: &mut Context, decode: LinkId, id: AttemptId) {
+        let version = self.version_to_park(context);
+        if version.is_some_and(|it| self.details.reminders.offer == Some((id, it))) {
+            self.details.reminders.kept_on = Some(decode);
+            self.details.earlier.unpark();
+            self.answer.move_to(context.stream_of(id), decode.node, context.router.address(decode));
+            self.swap(context);
+        }
+    }
+
+    /// Its version, if no stream can add to that one's log, and a swap would hold nothing up. A sampled
+    /// answer's backup is copy enough, and a swap would revoke it.
+    fn version_to_park(&self, context: &Context) -> Option<Version> {
+        let has_stream = self.state.stream().or(self.details.earlier.standby()).is_some();
+        self.version()
+            .filter(|_| !has_stream && self.sample_backup.is_none() && self.can_swap(context))
     }
 
     /// A retry that may yet be refused has not, whatever log it has.

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, Member, NodeId, Role};
+use baton_protocol::{AttemptId, Call, EngineDigest, Member, NodeId, Role};
 
 use super::choice::WorkerLink;
 use super::{Affinity, Router, Worker};
@@ -61,6 +61,21 @@ impl Router {
         if let Reach::Linked(link) = self.reach(now, stream.decode, &stream.decode_address) {
             self.tell(link, Call::Keep(stream.id));
         }
+    }
+
+    /// Whether the process at the end of that link still runs, and is not about to exit.
+    pub(crate) fn still_keeps_logs(&self, link: LinkId) -> bool {
+        self.capabilities(link).parks && self.links.get(link.node).is_some_and(|it| !it.is_draining)
+    }
+
+    /// Any decode node that can keep a log. It must run that engine, since it is taken to have made its logs.
+    pub(crate) fn choose_keeper(&self, engine: EngineDigest, attempt: AttemptId) -> Option<LinkId> {
+        let able = self.with_role(Role::Decode).filter(|it| {
+            it.takes_work()
+                && it.node.engine == Some(engine)
+                && self.capabilities(it.id).takes_logs == Some(true)
+        });
+        able.map(|it| it.id).max_by_key(|it| Affinity::Random(attempt.0).rank(it.node))
     }
 
     /// The prefill node that every gateway prefers for that affinity, if this one may have to dial it.

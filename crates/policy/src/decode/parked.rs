@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{CallerId, Detach, LOG_LIFETIME, Logprobs, Owner, StreamId};
+use baton_protocol::{
+    CallerId, Detach, LOG_LIFETIME, Logprobs, Owner, Park, ParkedLog, Standing, StreamId,
+};
 use rustc_hash::FxHashMap;
 
 use super::answer::{Answer, Reader};
@@ -100,6 +102,22 @@ impl<P: PageList> Parked<P> {
         while let Some(victim) = self.page_lists.victim() {
             self.take_pages(victim);
         }
+    }
+
+    /// Takes the log of a stream that ran elsewhere. With no pages, it cannot go on here.
+    pub fn take_in(&mut self, now: Duration, caller: CallerId, park: Park) {
+        let answer = Answer {
+            id: park.stream,
+            account: park.account(),
+            standing: Standing::default(),
+            key: park.key,
+            owner: Owner { caller, attempt: park.attempt },
+            reader: Reader::Detached { expires_at: now + LOG_LIFETIME },
+            log: ParkedLog { earlier: park.log, finish: park.finish, ..ParkedLog::default() },
+            max_tokens: 0,
+            ignore_eos: false,
+        };
+        self.insert(now, ParkedStream { answer, pages: P::default() });
     }
 
     /// A client has yet to read some of it, or is waiting for more.

@@ -94,4 +94,7 @@ pub struct Capabilities {
     /// It takes [`crate::Prefill::omitted_tokens`].
     #[n(16)]
     pub asks_for_tokens: Option<bool>,
+    /// It takes [`crate::Call::Park`].
+    #[n(17)]
+    pub takes_logs: Option<bool>,
 }

@@ -9,8 +9,8 @@ use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
 use crate::{
-    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId, RequestKey, Sampling,
-    StreamId, Tenant, TokenId, Weight, packed, text,
+    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, Finish, NodeId, RequestKey,
+    Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
 };
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -57,6 +57,30 @@ pub struct Reserve {
 impl Reserve {
     pub fn account(&self) -> Account {
         Account::received(self.tenant, self.class, self.weight)
+    }
+}
+
+/// Asks a worker to keep the log of an answer that is waiting, as if that stream had stopped there.
+#[derive(Clone, Debug, Encode, Decode, Deserialize)]
+pub struct Park {
+    #[n(0)]
+    pub attempt: AttemptId,
+    #[n(1)]
+    pub stream: StreamId,
+    #[n(2)]
+    pub tenant: Tenant,
+    #[n(3)]
+    pub key: RequestKey,
+    #[n(4)]
+    pub log: SealedLog,
+    #[n(5)]
+    pub finish: Option<Finish>,
+}
+
+impl Park {
+    /// Its class and weight would count only in a batch.
+    pub fn account(&self) -> Account {
+        Account::received(self.tenant, None, None)
     }
 }
 

@@ -83,6 +83,9 @@ pub enum Reply {
         #[n(0)]
         attempt: AttemptId,
     },
+    /// To a [`crate::Park`]. A worker that cannot take the log says nothing.
+    #[n(80)]
+    Parked(#[n(0)] AttemptId),
     /// To a [`crate::Reserve`] for no tokens: the pages have arrived. They are kept until it is aborted, and
     /// are in the cache from then on.
     #[n(9)]

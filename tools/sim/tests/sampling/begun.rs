@@ -34,3 +34,23 @@ fn a_stream_goes_on_wherever_in_a_grid_its_weights_still_run() {
         fleet.read_all(client).answer();
     }
 }
+
+#[test]
+fn an_answer_that_waits_outlives_its_decode_and_then_its_gateway() {
+    for is_restarted in [false, true] {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        fleet.read(client, 10);
+        let home = fleet.busy_decode();
+        ["p0", home].into_iter().for_each(|it| fleet.kill(it));
+        if is_restarted {
+            fleet.start(home);
+        }
+        fleet.run(5 * SECOND);
+        let start = fleet.read(client, 0);
+        fleet.kill("g0");
+        fleet.start("p0");
+        fleet.run(3 * SECOND);
+        fleet.rest("g1", &start).answer();
+    }
+}
