@@ -13,5 +13,6 @@ Random patterns then found a fault of our own. To narrow a grammar we print it a
 
 **Test.** `test_patterns.py`, `test_an_answer_keeps_to_its_pattern_or_is_an_error` and `content_that_breaks_its_constraint_is_an_error_unless_its_limit_cut_it_off`.
 
-**Cost.** A constrained answer is parsed, and the gateway keeps its content until it ends. One that `stop` leaves unfinished is now an error. A stream gets its error after its text.
+**Cost.** The gateway reads a constrained answer once more at its end. We first sent each through the parser, but that numbers events differently, so a resume at a gateway of the last release could have repeated text.
+ One that `stop` leaves unfinished is now an error. A stream gets its error after its text.
 A `grammar` or a structural tag has no meaning apart from xgrammar, and is not checked. Nor is content whose check would pass the budget: an error there would fail valid answers with large enums.

@@ -3,17 +3,24 @@
 A string has no quotes or escapes there: its parser takes all that is between two tags.
 """
 
+import json
 import re
 import sys
+
+from .lengths import COUNTED, between_tags, written
 
 PADDING = r" \[ \\n\\r\\t\]\* "
 END_TAG = r'"(?:</parameter>|</arg_value>|</cofl:value>|<\|close\|>argument<\|sep\|>'
 END_TAG += r'|</\\uff5cDSML\\uff5c ?parameter>)"'
-VALUE = re.compile(rf'(?<=")(?:{PADDING}| )([\w.-]+)(?:{PADDING}| )(?={END_TAG})')
+VALUE = re.compile(rf'(?<=")(?:{PADDING}| )([\w.-]+)(?:{PADDING}| )(?=({END_TAG}))')
 # Qwen's calls end so, and only its parser takes a newline off each end of a value.
 QWEN_END = r'"\n</function>\n</tool_call>"'
 # These rules allow any value of their type.
 FREE = ("xml_", "basic_", "cohere_any")
+# The name of an argument that no schema lists, as in any tool that is not strict.
+IDENTIFIER = re.compile(r"^(xml_variable_name[_\d]* ::= ).*$", re.MULTILINE)
+ANY_NAME = r"[^<>\"\n]+"
+ANY_LETTER = r"(([\0-\U0010ffff]))"
 
 # A literal, a class, or a name.
 WORD = re.compile(r'"(?:\\.|[^"\\])*"|\[(\^?)((?:\\.|[^]\\])*)\]|([A-Za-z_][\w.-]*)')
@@ -27,27 +34,36 @@ Ranges = list[tuple[int, int]]
 
 
 def narrowed_arguments(rules: str) -> str:
-    names: list[str] = []
+    # The rules that values are made of, each with the tag that ends its value.
+    names: list[tuple[str, str]] = []
     padding = r' "\n" ' if QWEN_END in rules else " "
 
     def unpadded(value: re.Match[str]) -> str:
         if value[1].startswith(FREE):
             return value[0]
-        names.append(value[1])
+        names.append((value[1], json.loads(value[2])))
         return f"{padding}{value[1]}{padding}"
 
-    rules = VALUE.sub(unpadded, rules)
+    rules = IDENTIFIER.sub(lambda it: it[1] + ANY_NAME, VALUE.sub(unpadded, rules))
     rule = re.compile(r"^(\S+) ::= (.*)$", re.MULTILINE)
     bodies, cures = dict(rule.findall(rules)), {}
-    for name in names:
+    added: dict[str, str] = {}
+    for name, end in names:
         if name in bodies and name not in cures and not name.startswith(FREE):
-            names += [it[3] for it in WORD.finditer(bodies[name]) if it[3]]
+            names += [(it[3], end) for it in WORD.finditer(bodies[name]) if it[3]]
             cures[name] = _narrowed_rule(name, bodies[name])
-    return rule.sub(lambda it: f"{it[1]} ::= {cures.get(it[1], it[2])}", rules)
+            if (counted := COUNTED.search(cures[name])) and bodies[counted[1]] == ANY_LETTER:
+                added |= (string := between_tags(name, counted, end))
+                cures[name] = cures[name].replace(counted[0], next(iter(string)))
+    rules = rule.sub(lambda it: f"{it[1]} ::= {cures.get(it[1], it[2])}", rules)
+    return rules + written(added)
 
 
 def _narrowed_rule(name: str, body: str) -> str:
     is_counted = re.search(r"_characters[_\d]*$", name)
+    # In a JSON string, whose quotes show where it ends.
+    if is_counted and body != ANY_LETTER:
+        return body
 
     def narrowed_class(word: re.Match[str]) -> str:
         if not word[2]:

@@ -8,6 +8,7 @@ from typing import Any
 import xgrammar
 
 from .arguments import narrowed_arguments
+from .lengths import Rules, with_escapes
 
 # A string of limited length is made of these. JSON allows no control character at all.
 LOOSE_CHARACTER, CHARACTER = r"[^\"\\\r\n]", r"[^\0-\x1f\"\\]"
@@ -50,7 +51,6 @@ LOOSE_PARTS = [
     ('("2" [0-4]) | (@{0, 1} [0-9])', ('(("1"))',), '("2" [0-4]) | ("1" [0-9]) | ([1-9])'),
 ]
 
-Rules = dict[str, str]
 # A name, or a literal or a class that could be taken for one.
 WORD = re.compile(r'"(?:\\.|[^"\\])*"|\[(?:\\.|[^]\\])*\]|([A-Za-z_][\w.-]*)')
 
@@ -110,7 +110,7 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             cures = {f"{it} ::= {bodies[it]}": f"{it} ::= bounded_{format}" for it in names}
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
-    narrow = narrowed_arguments(narrow)
+    narrow = narrowed_arguments(with_escapes(narrow, _read(narrow), CHARACTER))
     if narrow == rules:
         return grammar
     # xgrammar prints `ée` as `\xe9e`, and would read that as one letter.

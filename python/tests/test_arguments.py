@@ -121,6 +121,25 @@ def test_a_string_is_all_that_stands_between_its_tags(style: str) -> None:
             assert allows(grammar, begin + value + end) == (value in right), (limits, value)
 
 
+@pytest.mark.parametrize("style", ["qwen_xml", "minimax_xml", "glm_xml", "deepseek_xml"])
+def test_a_string_with_a_length_may_have_any_tag_but_its_last(style: str) -> None:
+    begin, end = TAGS[style]
+    for limits in [{"minLength": 1}, {"maxLength": 30}, {"maxLength": 500}]:
+        grammar = written_as(style, taking(STRING | limits))
+        for value in ["a < b", "<p></p>", "<<", end[:-1], f"a{end}", f"<{end}"]:
+            assert allows(grammar, begin + value + end) == (end not in value), (limits, value)
+    nested = written_as(style, taking({"type": "array", "items": STRING | {"minLength": 1}}))
+    assert allows(nested, begin.replace("true", "false") + '["<p>"]' + end)
+
+
+@pytest.mark.parametrize("style", ["qwen_xml", "minimax_xml", "glm_xml", "deepseek_xml"])
+def test_a_loose_tools_argument_may_have_any_name_that_its_tag_can_hold(style: str) -> None:
+    begin, end = TAGS[style]
+    for name in ["-i", "dry-run", "é", "a<b"]:
+        call = begin.replace("x", name) + "a" + end
+        assert allows(written_as(style, True), call) == (name != "a<b"), name
+
+
 @pytest.mark.parametrize(
     "rules",
     [

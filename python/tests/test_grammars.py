@@ -62,6 +62,12 @@ def test_a_string_of_limited_length_is_strict_json(limits: Json) -> None:
         assert allows(grammar, '"é"') and not allows(grammar, '"\t"')
 
 
+def test_an_escape_counts_as_one_letter_of_a_string() -> None:
+    for grammar in in_each_place(STRING | {"minLength": 2, "maxLength": 2}):
+        for letter, count in product('\n"\\\0é🦀', [1, 2, 3]):
+            assert allows(grammar, json.dumps(letter * count)) == (count == 2), letter
+
+
 def test_a_property_keeps_its_type_however_its_name_is_written() -> None:
     for grammar in in_each_place(OPEN):
         assert allows(grammar, r'{"a": 1, "b\n": "x", "ab": "\u0061"}')

@@ -93,11 +93,6 @@ impl Setup {
     pub fn is_all_content(&self) -> bool {
         self.reasoning.is_none() && self.tools.is_none()
     }
-
-    /// A parser would have nothing to do.
-    pub fn is_plain(&self) -> bool {
-        self.is_all_content() && self.constraint.is_none()
-    }
 }
 
 impl Parser {

@@ -194,11 +194,7 @@ impl Parsing {
         choices: &mut Choices,
         output: &mut Output,
     ) -> Result<(), Error> {
-        let end = match ending.finish {
-            Finish::Stop => ending.stop_string.as_deref().map_or(End::Stop, End::StopString),
-            Finish::Length => End::Length,
-        };
-        self.parse(&[], Some(end), choices, output)?;
+        self.parse(&[], Some(end_of(ending)), choices, output)?;
         self.has_finished = true;
         let mut events = self.events(choices, output);
         self.open_arguments(&mut events);
@@ -260,8 +256,7 @@ impl Parsing {
             self.writer.piece(piece, &mut events);
         }
         self.events = events.place.event;
-        parsed
-            .map_err(|why| Error::invalid(None, format!("The model's answer is of no use: {why}.")))
+        parsed.map_err(of_no_use)
     }
 
     /// `text` is that of `tokens`. There are several only if some had to wait for a `stop` string.
@@ -313,4 +308,15 @@ impl Parsing {
             content_tokens: 0..0,
         }
     }
+}
+
+pub(super) fn end_of(ending: &Ending) -> End<'_> {
+    match ending.finish {
+        Finish::Stop => ending.stop_string.as_deref().map_or(End::Stop, End::StopString),
+        Finish::Length => End::Length,
+    }
+}
+
+pub(super) fn of_no_use(why: baton_parser::Error) -> Error {
+    Error::invalid(None, format!("The model's answer is of no use: {why}."))
 }

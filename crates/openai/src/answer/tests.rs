@@ -349,3 +349,19 @@ fn with_continuous_usage_each_event_counts_the_tokens_up_to_its_end() {
         assert_eq!([&usages[0]["prompt_tokens"], &usages[0]["total_tokens"]], [7, 9]);
     }
 }
+
+#[test]
+fn all_of_a_plain_text_is_held_against_its_constraint_wherever_a_client_resumes() {
+    let pieces = ["a", "b", "c"].map(Vec::from).into();
+    let case = Case { pieces, stop: vec!["bx".into()], dialect: 0 };
+    for (skipped, regex) in (0..=3).flat_map(|it| [(it, "abc"), (it, "b?c?")]) {
+        let (mut renderer, mut unread, log) = case.begin(Framing::IdFields, skipped);
+        renderer.constrain(Constraint::Regex(regex.into()));
+        unread.tokens.extend_from_slice(&log[skipped..]);
+        unread.end = Some(Box::new(Ok(ending(&log))));
+        while !renderer.has_ended && renderer.take(&mut unread) {
+            renderer.render(EVENT_BYTES, &mut Vec::new());
+        }
+        assert_eq!(renderer.has_failed(), regex != "abc");
+    }
+}

@@ -143,7 +143,9 @@ impl Api {
             max_tokens: ask.max_tokens,
             sampling: ask.sampling.clone(),
             stop: ask.stop.clone().map(Box::new),
-            wants_transcript: plan.is_some() || (ask.stream && dialect.has_recaps()),
+            wants_transcript: plan.is_some()
+                || ask.constraint.is_some()
+                || (ask.stream && dialect.has_recaps()),
             text_weights: plan.as_ref().and_then(|_| model.text_weights()),
             resume_after: None,
             waited,
@@ -172,7 +174,8 @@ impl Api {
                 Some(&[Some(Place { id, event: 1 })]) => Some(id),
                 Some(_) => return Err(Error::FOREIGN_EVENT),
             };
-            let renderer = renderer(chat.resume_after.map_or(0, |it| it.tokens));
+            let mut renderer = renderer(chat.resume_after.map_or(0, |it| it.tokens));
+            ask.constraint.into_iter().for_each(|it| renderer.constrain(it));
             Answer::new((subscribe(chat), renderer), Vec::new(), serving)
         };
         Ok((Box::new(answer.with_meter(meter)), framing, held))

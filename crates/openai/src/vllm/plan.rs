@@ -124,13 +124,13 @@ impl Parsers {
         })
     }
 
-    /// `None` if the answer is one plain text. It also decides whether a grammar holds from the first token.
+    /// It also decides whether a grammar holds from the first token.
     pub(super) fn plan(
         &self,
         vocabulary: &dyn Vocabulary,
         demands: Demands,
         mut prompt: Prompt,
-    ) -> Result<Option<Plan>, Error> {
+    ) -> Result<Plan, Error> {
         let is_forced = demands.calls.as_ref().is_some_and(|it| it.choice != Choice::Auto);
         // A grammar for calls that the model may or may not make leaves it free to reason.
         let has_grammar = prompt.is_tagged.is_some() && (is_forced || demands.grammar.is_some());
@@ -170,8 +170,7 @@ impl Parsers {
         let special_tokens = self.special_tokens.clone();
         let logprobs = logprobs.map(|it| WantedLogprobs { special_tokens, ..it });
         let setup = Setup { reasoning, tools, has_grammar, is_exclusive, constraint };
-        let is_plain = setup.is_plain() && choices == 1 && logprobs.is_none();
-        Ok((!is_plain).then_some(Plan { setup, marks, hides_reasoning, choices, logprobs }))
+        Ok(Plan { setup, marks, hides_reasoning, choices, logprobs })
     }
 
     fn reasoning(
@@ -240,6 +239,11 @@ impl Parsers {
 }
 
 impl Plan {
+    /// The answer is one text, which needs no parser while it is written.
+    pub(super) fn is_plain(&self) -> bool {
+        self.setup.is_all_content() && self.choices == 1 && self.logprobs.is_none()
+    }
+
     pub(crate) fn bytes_held(&self) -> usize {
         self.setup.tools.as_ref().map_or(0, Tools::bytes_held)
             + self.setup.constraint.as_ref().map_or(0, Constraint::bytes_held)
@@ -324,7 +328,7 @@ mod tests {
         let (has_reasoning_parser, has_reasoned) = (parsers.reasoning.is_some(), &mut Some(false));
         let prompt = Prompt { tokens, has_reasoning_parser, has_reasoned, is_tagged };
         let plan = parsers.plan(&Bytes, demands(body), prompt).unwrap();
-        (plan.map(|it| it.setup).unwrap_or_default(), *has_reasoned == Some(true))
+        (plan.setup, *has_reasoned == Some(true))
     }
 
     #[test]
@@ -406,12 +410,11 @@ mod tests {
             let plan = parsers.plan(&Bytes, demands(body.clone()), prompt).unwrap();
             let mut text = "{}".to_owned();
             if *has_reasoned == Some(false) {
-                let told = plan.as_ref().unwrap().grammar_start().unwrap();
+                let told = plan.grammar_start().unwrap();
                 let end = told["chat_template_kwargs"]["baton_reasoning_end"].as_str().unwrap();
                 text = format!("Hm{end}{text}");
             }
-            let (mut parser, mut pieces) =
-                (Parser::new(plan.map(|it| it.setup).unwrap_or_default()), Vec::new());
+            let (mut parser, mut pieces) = (Parser::new(plan.setup), Vec::new());
             parser
                 .push(&text, &mut pieces)
                 .and_then(|()| parser.finish(End::Stop, &mut pieces))
