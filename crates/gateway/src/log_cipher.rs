@@ -1,7 +1,8 @@
 //! A moved stream's earlier tokens are kept by its new worker, so that they outlive this gateway. But
 //! a worker must get a sequence only as pages, so they are encrypted under a key for gateways alone.
 
-use baton_protocol::{BlockHash, Logprob, RequestKey, SealedLog, TokenId, packed};
+use baton_protocol::peer::Log;
+use baton_protocol::{BlockHash, Logprob, Logprobs, RequestKey, SealedLog, TokenId, packed};
 use baton_runtime::Secret;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -40,6 +41,10 @@ impl LogCipher {
             .expect("a log is far below GCM's limit");
         bytes.extend_from_slice(&nonce);
         SealedLog(bytes)
+    }
+
+    pub(crate) fn seal_log(&self, request: RequestKey, prompt: BlockHash, log: &Log) -> SealedLog {
+        self.seal(request, prompt, &log.tokens, Logprobs::of(&log.logprobs))
     }
 
     /// `None` unless a gateway sealed it for that request, and had made that prompt of it.

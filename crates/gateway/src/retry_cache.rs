@@ -6,8 +6,9 @@ use std::time::Duration;
 use baton_ids::MEMORY;
 use baton_protocol::peer::Log;
 use baton_protocol::table::Version;
-use baton_protocol::{BodyDigest, Finish, RequestKey, TokenId};
+use baton_protocol::{BlockHash, BodyDigest, Finish, RequestKey, Tenant, TokenId};
 
+use crate::LinkId;
 use crate::admission::LONG_LOG_TOKENS;
 use crate::backups::Kind;
 use crate::event_id::Checkpoints;
@@ -19,7 +20,10 @@ const ENTRY_OVERHEAD_BYTES: usize =
 
 /// What is left of a request that nobody is reading.
 pub(crate) struct CachedAnswer {
+    pub(crate) tenant: Tenant,
     pub(crate) body: BodyDigest,
+    /// The name of its prompt.
+    pub(crate) prompt: BlockHash,
     pub(crate) log: Log,
     /// The log has all that this version has delivered.
     pub(crate) version: Version,
@@ -27,7 +31,9 @@ pub(crate) struct CachedAnswer {
     pub(crate) checkpoints: Checkpoints,
     pub(crate) base: Option<Box<Base>>,
     /// What another zone holds of it.
-    pub(crate) backup: Option<Kind>,
+    pub(crate) backup: Option<Box<Kind>>,
+    /// The link on which its decode was last known to have it.
+    pub(crate) kept_on: Option<LinkId>,
     /// How many have counted against its tenant's limit.
     pub(crate) counted_tokens: u32,
 }
@@ -68,6 +74,16 @@ impl RetryCache {
 
     pub(crate) fn get(&self, key: RequestKey) -> Option<&CachedAnswer> {
         self.entries.get(&key).map(|entry| &entry.cached)
+    }
+
+    /// A client is still reading it, so its minute begins again.
+    pub(crate) fn renew(&mut self, now: Duration, key: RequestKey) -> Option<&mut CachedAnswer> {
+        let entry = self.entries.get_mut(&key)?;
+        self.order.remove(&entry.serial);
+        self.serials += 1;
+        self.order.insert(self.serials, key);
+        (entry.serial, entry.expires_at) = (self.serials, now + MEMORY);
+        Some(&mut entry.cached)
     }
 
     /// A long log is moved and never copied, so that retrying a long answer is as cheap as a short one.
@@ -139,6 +155,9 @@ mod tests {
         CachedAnswer {
             base: None,
             backup: None,
+            kept_on: None,
+            tenant: Tenant::named(b""),
+            prompt: BlockHash(Default::default()),
             counted_tokens: 0,
             body,
             log: Log::default(),

@@ -47,7 +47,9 @@ impl Gateway {
     /// For a holder that lacks the start of that log, unless too many long ones have just been sent.
     fn whole_backup(&mut self, key: RequestKey) -> Option<Backup> {
         let open = self.requests.find(key).and_then(|slot| self.requests.get(slot));
-        let ended = || self.retry_cache.get(key).map(|it| (it.backup, it.body, &it.log));
+        let ended = || {
+            self.retry_cache.get(key).map(|it| (it.backup.as_deref().copied(), it.body, &it.log))
+        };
         let (kind, body, log) =
             open.map(|it| (it.backup_kind(), it.body(), it.log())).or_else(ended)?;
         let logs = &mut self.models[ModelId::DEFAULT].admission.logs;

@@ -111,6 +111,15 @@ impl Request {
             self.takeover = Takeover::Reading { log_of: version };
             self.end_attempt(context);
         }
+        // The table has forgotten this ID, so another gateway may have gone further than the cached log.
+        if owner.is_none()
+            && self.is_sampled()
+            && self.details.chat.resume_after.is_some()
+            && self.answer.log.finish.is_none()
+            && matches!(self.takeover, Takeover::Reading { log_of: Some(_) })
+        {
+            self.fail(context, &Error::INTERRUPTED);
+        }
         let own_stream = self.answer.stream.as_ref().map(|it| it.id);
         let has_its_ending =
             self.answer.log.finish.is_some() && owner.as_ref().map(|it| it.stream) == own_stream;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use baton_protocol::table::Version;
-use baton_protocol::{AttemptId, Call, Logprobs, Park};
+use baton_protocol::{AttemptId, Call, Park};
 
 use super::{Context, Request, State};
 use crate::LinkId;
@@ -61,14 +61,13 @@ impl Request {
         };
         let (chat, attempt) = (&self.details.chat, self.slot.attempt(context.next_serial()));
         let Some(decode) = context.router.choose_keeper(origin.engine, attempt) else { return };
-        let (tokens, logprobs) = (&self.log().tokens, Logprobs::of(&self.log().logprobs));
         if context.admission.logs.may_send_log(self.log().weight()) {
             let park = Park {
                 attempt,
                 stream: context.stream_of(attempt),
                 tenant: chat.tenant,
                 key: chat.key,
-                log: context.cipher.seal(chat.key, chat.prompt.name(), tokens, logprobs),
+                log: context.cipher.seal_log(chat.key, chat.prompt.name(), self.log()),
                 finish: self.log().finish,
             };
             context.router.tell(decode, Call::Park(park));

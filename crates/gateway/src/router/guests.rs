@@ -56,11 +56,13 @@ impl Router {
         }
     }
 
-    /// Tells a stream's worker to keep its log. If that must first be dialled, it hears the next reminder.
-    pub(crate) fn keep_log(&mut self, now: Duration, stream: &baton_ids::Stream) {
-        if let Reach::Linked(link) = self.reach(now, stream.decode, &stream.decode_address) {
-            self.tell(link, Call::Keep(stream.id));
-        }
+    /// Tells a stream's worker to keep its log, and returns the link. If it must first be dialled, it hears the next reminder.
+    pub(crate) fn keep_log(&mut self, now: Duration, stream: &baton_ids::Stream) -> Option<LinkId> {
+        let Reach::Linked(link) = self.reach(now, stream.decode, &stream.decode_address) else {
+            return None;
+        };
+        self.tell(link, Call::Keep(stream.id));
+        Some(link)
     }
 
     /// Whether the process at the end of that link still runs, and is not about to exit.
@@ -68,13 +70,16 @@ impl Router {
         self.capabilities(link).parks && self.links.get(link.node).is_some_and(|it| !it.is_draining)
     }
 
-    /// Any decode node that can keep a log. It must run that engine, since it is taken to have made its logs.
+    /// It must run that engine, since it is taken to have made its logs.
+    pub(crate) fn takes_log(&self, link: LinkId, engine: EngineDigest) -> bool {
+        self.engine(link) == Some(engine) && self.capabilities(link).takes_logs == Some(true)
+    }
+
+    /// Any decode node that can keep a log of that engine.
     pub(crate) fn choose_keeper(&self, engine: EngineDigest, attempt: AttemptId) -> Option<LinkId> {
-        let able = self.with_role(Role::Decode).filter(|it| {
-            it.takes_work()
-                && it.node.engine == Some(engine)
-                && self.capabilities(it.id).takes_logs == Some(true)
-        });
+        let able = self
+            .with_role(Role::Decode)
+            .filter(|it| it.takes_work() && self.takes_log(it.id, engine));
         able.map(|it| it.id).max_by_key(|it| Affinity::Random(attempt.0).rank(it.node))
     }
 

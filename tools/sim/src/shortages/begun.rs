@@ -140,3 +140,16 @@ fn duplicates_take_no_room_from_a_modest_tenant() {
     records.assert_overloaded();
     assert_eq!(records.served(MODEST, 0), 100);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "Error(Unavailable)")]
+    fn the_resume_of_a_paused_stream_waits_for_room_as_that_stream_did() {
+        let scenario = at_two_gateways(1000, Ask { class: Class::Batch, ..ask(9000, 300) });
+        let scenario = scenario.sending(HOG, ask(9000, 1000), [2000]).at(SECOND, 1..);
+        let records = scenario.with(6000..NEVER, Harm::Kill(FIRST)).until(40_000);
+        assert_resumes_at_the_first_try(&records.0[0]);
+    }
+}

@@ -54,3 +54,61 @@ fn an_answer_that_waits_outlives_its_decode_and_then_its_gateway() {
         fleet.rest("g1", &start).answer();
     }
 }
+
+#[test]
+fn a_replay_renews_the_log_at_its_decode() {
+    let mut fleet = Fleet::new(&PAIR);
+    let answer = fleet.whole("g0", &chat()).answer();
+    fleet.run(55 * SECOND);
+    fleet.whole("g0", &chat()).answer();
+    fleet.run(20 * SECOND);
+    fleet.kill("g0");
+    assert_eq!(fleet.whole("g1", &chat()).answer(), answer);
+}
+
+#[test]
+fn an_ended_answer_that_is_still_being_read_is_given_back_to_its_restarted_decode() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.slow_reader = Some(client);
+    let (start, answer) = (fleet.read(client, 10), fleet.read_all(client).answer());
+    fleet.run(70 * SECOND);
+    fleet.restart_decodes();
+    fleet.run(5 * SECOND);
+    fleet.kill("g0");
+    assert_eq!(fleet.rest("g1", &start).answer(), answer);
+}
+
+/// Refused retries keep the first gateway's short log cached for longer than the table knows its ID.
+#[test]
+fn a_resume_does_not_go_on_from_a_log_that_has_no_owner() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.rest("g1", &start).answer();
+    fleet.sever("g0", TABLE);
+    for _ in 0..7 {
+        fleet.run(10 * SECOND);
+        fleet.rest("g0", &start).assert_failed_with("table");
+    }
+    fleet.heal();
+    fleet.run(3 * SECOND);
+    fleet.rest("g0", &start).assert_failed_with(LOST);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "cannot be found")]
+    fn an_ended_answer_that_is_still_being_read_outlives_its_decode_and_then_its_gateway() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        fleet.slow_reader = Some(client);
+        let (start, home) = (fleet.read(client, 10), fleet.busy_decode());
+        fleet.read_all(client).answer();
+        fleet.remove(home);
+        fleet.run(10 * SECOND);
+        fleet.kill("g0");
+        fleet.rest("g1", &start).answer();
+    }
+}

@@ -1,0 +1,40 @@
+//! Keeps every copy of an answer that has ended, while a client is still reading it or its other choices.
+
+use std::time::Duration;
+
+use baton_protocol::{AttemptId, Call, Park};
+
+use super::Gateway;
+use crate::backups::REMINDER_INTERVAL;
+use crate::retry_cache::CachedAnswer;
+
+const REMINDERS_PER_TICK: usize = 128;
+
+impl Gateway {
+    pub(super) fn send_reminders(&mut self, now: Duration) {
+        for _ in 0..REMINDERS_PER_TICK {
+            let Some((client, key, model, stream)) = self.clients.pop_reminder(now) else { return };
+            self.clients.remind_at(now + REMINDER_INTERVAL, client);
+            let model = &mut self.models[model];
+            let link = model.router.keep_log(now, &stream);
+            let Some(cached) = self.retry_cache.renew(now, key) else { continue };
+            let &mut CachedAnswer { tenant, body, prompt, ref log, ref backup, .. } = cached;
+            self.backups.extend(backup.as_ref().map(|kind| kind.reminder(key, body, log)));
+            // A new link may lead to a new process. The table names that stream, so no swap is needed.
+            if let Some(link) = link.filter(|&it| cached.kept_on != Some(it))
+                && cached.stream.id == stream.id
+                && log.finish.is_some()
+                && log.origin.is_some_and(|it| model.router.takes_log(link, it.engine))
+                && model.admission.logs.may_send_log(log.weight())
+            {
+                // No request waits for the reply.
+                let (attempt, stream, finish) = (AttemptId(stream.id.0), stream.id, log.finish);
+                let log = self.cipher.seal_log(key, prompt, log);
+                model
+                    .router
+                    .tell(link, Call::Park(Park { attempt, stream, tenant, key, log, finish }));
+                cached.kept_on = Some(link);
+            }
+        }
+    }
+}
