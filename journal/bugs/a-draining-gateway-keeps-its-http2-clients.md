@@ -13,10 +13,10 @@
 
 **A wrong guess.** The plain fix is a GOAWAY for everybody at once. But by their source, Python's h2 and httpcore fail every open stream at any GOAWAY, and h2 also raises at the PING that follows one.
 Every drain would have cut the running answers of OpenAI's Python client over HTTP/2. So that peer is recognised by its opening SETTINGS, and gets one GOAWAY with no PING, once it has no streams.
-`User-Agent` would not do, since a proxy passes it on.
+`User-Agent` would not do, since a proxy passes it on. [That was not enough](a-goaway-fails-httpxs-finished-answers.md).
 
 **Still open.** While one of its own answers runs there, httpx's new requests are refused. HTTP/2 has no other way to move it: it ignores a limit of zero streams, and keeps its connection after `REFUSED_STREAM`.
 
-**Tests.** Those of `http2_clients`, with Node and httpx, and `a_draining_gateway_closes_the_idle_connections_in_a_clients_pool`. All fail at 0e5492c2.
+**Tests.** Those of `http2_clients`, with Node and httpx, and `a_draining_gateway_closes_the_idle_connections_in_a_clients_pool`. Those in which a client must leave fail at 0e5492c2.
 
 **Cost.** A client that keeps coming back to a draining gateway opens a connection each time, as it does over HTTP/1.1. A request that crosses the close of an idle HTTP/1.1 connection gets a broken connection, and not a 503.

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::Duration;
 use std::{slice, thread};
 
 use serde_json::{Value, json};
 
 use crate::support::{
-    Chat, ENDLESS, Etcd, Gateway, Lone, PATIENCE, gateway, script, skip_for_want_of, start,
-    wait_until,
+    CHAT_HEAD, Chat, ENDLESS, Etcd, Gateway, Lone, PATIENCE, connect_and_send, gateway, script,
+    skip_for_want_of, start, wait_until,
 };
 
 /// A program that keeps one connection, and opens another only when the gateway makes it.
@@ -134,31 +135,63 @@ fn drain_until_it_refuses(gateway: &Lone) {
 
 /// Its first two tries may be refused, as with OpenAI's clients.
 fn assert_served_with_retries(client: &mut Client, balanced_to: Gateway) {
-    for chat in [Chat::new(1, 1), Chat::new(1, 1)] {
+    for pause_ms in [500, 1000] {
+        let chat = Chat::new(1, 1);
         client.send(balanced_to, slice::from_ref(&chat));
-        _ = client.answer(&chat);
+        if client.answer(&chat).is_err() {
+            thread::sleep(Duration::from_millis(pause_ms));
+        }
     }
     client.assert_served(balanced_to, &[Chat::new(1, 1)]);
 }
 
 #[test]
-fn clients_leave_a_gateway_during_its_drain_delay_and_lose_no_request() {
+fn node_leaves_a_gateway_during_its_drain_delay_and_loses_no_request() {
+    let Some(mut client) = Client::node() else { return };
     beside_another_gateway("--drain-delay 1h", |leaving, other| {
-        let mut clients = Vec::from_iter(Client::both());
-        clients.iter_mut().for_each(|it| it.assert_served(leaving.api(), &[Chat::new(1, 1)]));
+        client.assert_served(leaving.api(), &[Chat::new(1, 1)]);
         leaving.drain();
         let served = || leaving.metrics().unwrap().get("vllm:time_to_first_token_seconds_count");
-        for client in &mut clients {
-            wait_until("the client to leave", || {
-                let before = served();
-                client.assert_served(other, &[Chat::new(1, 1)]);
-                served() == before
-            });
-        }
-        // A balancer may not have noticed yet.
+        wait_until("the client to leave", || {
+            let before = served();
+            client.assert_served(other, &[Chat::new(1, 1)]);
+            served() == before
+        });
+    });
+}
+
+/// Their balancer has not noticed yet.
+#[test]
+fn clients_that_stay_lose_no_request_during_a_drain_delay() {
+    beside_another_gateway("--drain-delay 1h", |leaving, _| {
+        leaving.drain();
         for mut client in Client::both() {
-            (0..5).for_each(|_| client.assert_served(leaving.api(), &[Chat::new(1, 1)]));
+            for _ in 0..20 {
+                client.assert_served(leaving.api(), &[(); 6].map(|()| Chat::new(1, 3)));
+            }
         }
+    });
+}
+
+#[test]
+fn httpx_loses_no_request_for_the_memory_that_others_use() {
+    beside_another_gateway("--memory-mib 128", |busy, _| {
+        let _others = [(); 3].map(|()| {
+            let head = format!("{CHAT_HEAD}Authorization: Bearer other\r\n");
+            let head = head + "Content-Length: 3000000\r\n\r\n";
+            connect_and_send(
+                busy.address("http"),
+                &[head.into_bytes(), vec![b' '; 2_900_000]].concat(),
+            )
+        });
+        let charged =
+            || busy.metrics().unwrap().get(r#"baton_http_charged_bytes{kind="requests"}"#);
+        wait_until("memory to be in demand", || charged() > f64::from(8 << 20));
+        let mut client = Client::httpx();
+        let tokens = [[10; 4], [10; 4], [250; 4]].concat();
+        let chats = tokens.into_iter().map(|it| Chat::new(1, it).with("stream", false));
+        client.assert_served(busy.api(), &Vec::from_iter(chats));
+        client.assert_served(busy.api(), &[(); 12].map(|()| Chat::new(1, 1)));
     });
 }
 
@@ -190,6 +223,20 @@ fn answers_that_have_begun_outlast_a_drain() {
         }
         clients.iter_mut().for_each(|it| assert_served_with_retries(it, other));
         leaving.wait_for_exit();
+    });
+}
+
+#[test]
+fn httpxs_answers_that_end_together_outlast_a_drain() {
+    beside_another_gateway("--drain-timeout 1h", |leaving, _| {
+        let (mut client, chats) = (Client::httpx(), [(); 8].map(|()| Chat::new(1, 200)));
+        client.send(leaving.api(), &chats);
+        let begun = || leaving.metrics().unwrap().get("vllm:time_to_first_token_seconds_count");
+        wait_until("the answers", || begun() == 8.0);
+        leaving.drain();
+        for chat in chats {
+            assert_eq!(client.answer(&chat), Ok(chat.expected()));
+        }
     });
 }
 

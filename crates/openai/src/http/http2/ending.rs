@@ -1,14 +1,18 @@
 //! How a connection is ended, so that its client loses no request and opens another.
 //!
 //! A GOAWAY does that, and the streams that have begun go on. But Python's h2, and so httpx and the SDKs
-//! on it, fails every open stream when it reads one. It is told only when it has none.
+//! on it, fails every open stream when it reads one, and some requests that it is just sending. It is told
+//! only when its requests would be refused anyway, and it has no streams.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Context;
+use std::time::Duration;
 
 use baton_runtime::Mutex;
 use h2::{Reason, server};
 use tokio::io::AsyncRead;
+use tokio::time::{Sleep, sleep};
 use tokio_util::io::InspectReader;
 
 use super::data::Data;
@@ -21,18 +25,23 @@ const PYTHON_SETTINGS: &[u8] = b"\0\x03\0\0\0\x64\0\x06\0\x01\0\0";
 /// The preface, and a frame of seven settings.
 const OPENING_BYTES: usize = 24 + 9 + 7 * 6;
 
+/// httpx also fails finished answers if it reads a GOAWAY together with their ends.
+const READING_TIME: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub(super) struct Ending {
     stage: Stage,
     /// The client's first bytes.
     opening: Arc<Mutex<Vec<u8>>>,
+    /// Runs from when a connection whose end is deferred first has no streams.
+    reading: Option<Pin<Box<Sleep>>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub(super) enum Stage {
     #[default]
     Open,
-    /// It will end as soon as it has no streams. The client has not been told.
+    /// It will end once it has no streams. The client has not been told.
     Deferred,
     /// The client has been told. Requests that are on their way are still taken.
     Announced,
@@ -55,9 +64,14 @@ impl Ending {
         self.stage
     }
 
+    /// Whether a GOAWAY may cost this client requests.
+    pub(super) fn is_costly(&self) -> bool {
+        self.opening.lock().windows(PYTHON_SETTINGS.len()).any(|it| it == PYTHON_SETTINGS)
+    }
+
     /// Has the connection end once its streams have.
     pub(super) fn wind_up(&mut self, h2: &mut server::Connection<impl Io, Data>) {
-        if self.opening.lock().windows(PYTHON_SETTINGS.len()).any(|it| it == PYTHON_SETTINGS) {
+        if self.is_costly() {
             self.stage = Stage::Deferred;
         } else {
             self.stage = Stage::Announced;
@@ -81,9 +95,17 @@ impl Ending {
     pub(super) fn close_if_due(
         &mut self,
         h2: &mut server::Connection<impl Io, Data>,
-        context: &Context<'_>,
+        context: &mut Context<'_>,
     ) {
-        if self.stage == Stage::Deferred && !h2.has_streams() {
+        if self.stage == Stage::Deferred
+            && !h2.has_streams()
+            && self
+                .reading
+                .get_or_insert_with(|| Box::pin(sleep(READING_TIME)))
+                .as_mut()
+                .poll(context)
+                .is_ready()
+        {
             self.close(h2);
             context.waker().wake_by_ref();
         }

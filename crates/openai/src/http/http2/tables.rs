@@ -62,6 +62,10 @@ impl Tables {
         !self.entries.is_empty() || self.surplus > ORDINARY_SURPLUS_BYTES
     }
 
+    pub(super) fn is_payer_near_its_limit(&self) -> bool {
+        self.entries.last().is_some_and(Lease::is_owner_near_its_limit)
+    }
+
     /// Whether over half has been unused since the last review. It has so many `streams` now.
     pub(super) fn review(&mut self, streams: usize) -> bool {
         let surplus = mem::replace(&mut self.surplus_min, self.surplus);
