@@ -12,6 +12,8 @@
 
 **The simulator's judge demanded the bug.** It timed each resume as a first token, so the error at 4.8 s passed, and a catch-up of 6 s failed 7 of 4,200 seeds. It now times the 200 in that error's place, demands the same cause for it, and also bounds the catch-up at 50 ms a token.
 
+**The same with a real engine.** A later independent check saw an answer with a penalty being drawn again in silence, so a client's own timeout ended every try. That resume has its 200 after 4 s too. `a_resume_has_its_status_while_a_long_answer_is_drawn_again` failed before.
+
 **The test.** `cargo test -p baton-sim being_generated_again` and `cargo test -p baton-gateway is_no_trouble`. Both failed before.
 
 **The cost.** Such a resume can have its next token over 5 s after it was sent. If its event proves to be of another answer, `conflict` comes as an event, and not as a status.

@@ -155,10 +155,15 @@ impl Request {
         let (now, limit) =
             (context.awake, self.details.deadlines.first_token_limit(context.objective));
         // A resume has had its first token. To end it would throw away the progress towards its next.
-        if matches!(self.state, State::Streaming(_) | State::Moving(_))
-            && self.takeover.may_deliver()
-            && !self.is_sampled()
-        {
+        let is_catching_up = match self.recovery() {
+            Recovery::Regenerate => {
+                matches!(self.state, State::Streaming(_) | State::Moving(_))
+                    && self.takeover.may_deliver()
+            }
+            Recovery::Replay => may_run_on,
+            Recovery::Continue => false,
+        };
+        if is_catching_up {
             self.answer.announce_catching_up(context, now.saturating_sub(CATCHING_UP_AFTER));
         }
         let waits_for_table = self.takeover.is_swapping();

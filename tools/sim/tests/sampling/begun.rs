@@ -95,6 +95,21 @@ fn a_resume_does_not_go_on_from_a_log_that_has_no_owner() {
     fleet.rest("g0", &start).assert_failed_with(LOST);
 }
 
+#[test]
+fn a_resume_has_its_status_while_a_long_answer_is_drawn_again() {
+    let mut fleet = Fleet::repeatable(&PAIR);
+    let client = fleet.ask("g0", &with_state(Chat { max_tokens: 1400, ..chat() }));
+    let start = fleet.hang_up_after(client, 1300);
+    // Its decode has made one token more.
+    let client = fleet.resume("g1", &start);
+    let start = fleet.hang_up_after(client, 1301);
+    let resume = fleet.resume("g1", &start);
+    fleet.run(5 * SECOND);
+    let waiting = fleet.read(resume, 0);
+    assert_eq!((waiting.tokens.len(), waiting.is_catching_up), (start.tokens.len(), true));
+    fleet.read_all(resume).answer();
+}
+
 mod known_issues {
     use super::*;
 

@@ -102,6 +102,7 @@ pub struct Client {
     /// Those of the tokens that come next.
     logprobs: Vec<Logprob>,
     pub ending: Option<Result<(), Error>>,
+    pub is_catching_up: bool,
     pub cached_tokens: u32,
 }
 
@@ -525,6 +526,7 @@ impl Client {
             cursor: None,
             logprobs: vec![],
             ending: None,
+            is_catching_up: false,
             cached_tokens: 0,
         }
     }
@@ -533,7 +535,7 @@ impl Client {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
-            (Update::CatchingUp, _) => unreachable!("no sample is generated again"),
+            (Update::CatchingUp, _) => self.is_catching_up = true,
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
             (Update::Tokens(tokens), Some(cursor)) => {
                 let wanted = logprobs_of(&tokens, self.chat.sampling.logprobs_per_token());
