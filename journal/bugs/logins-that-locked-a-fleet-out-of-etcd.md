@@ -16,6 +16,8 @@
 Keeping the token has a trap. etcd's simple tokens name an index of its log, and an emptied etcd holds a call with a later one until it gets there. So a token also counts as refused if a call without one overtakes it by two seconds.
 A node that has failed for a few seconds reports a `Trouble`.
 
+**The fix had a bug of its own**, which another independent check found. A server that fell silent during a login held a gateway for 144 to 176 s, beside a healthy one. A login now leaves a silent server if another answers, but only once for each token, or a fleet would overload each server in turn (`a_login_does_not_wait_for_a_silent_server_beside_one_that_answers`).
+
 **With 500 nodes**, and etcd 3.4.23 on one core of a busy machine, one run each. The time is until `etcdctl` listed all of them, and went on doing so. It must log in too, and no listing that it got after the restart lacked a node.
 
 | etcd is | Seconds | Its CPU, s, until 30 s later |
@@ -27,4 +29,4 @@ A node that has failed for a few seconds reports a `Trouble`.
 
 **The tests.** `a_fleet_whose_logins_all_come_at_once_is_not_locked_out_of_etcd`, `nodes_with_a_login_register_with_an_etcd_that_comes_back_empty`, `a_lost_etcd_is_a_trouble_until_it_is_back` and `only_a_missing_port_gets_the_default`. The first three fail on 0e5492c2.
 
-**The cost.** One more call on each connection. A server that freezes in the middle of a login holds that node for 90 s. If a password is mended in etcd, and not in the file, a node may take a minute to notice.
+**The cost.** One more call on each connection. Two servers that freeze in turn, each in the middle of one node's login, hold it for up to three minutes. If a password is mended in etcd, and not in the file, a node may take a minute to notice.

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -34,6 +35,9 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) struct Access {
     servers: Servers,
     session: Arc<Mutex<Session>>,
+    /// A login has been given up for another server since the last token. A fleet that did so again
+    /// and again would overload each server in turn.
+    has_moved: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -52,7 +56,7 @@ struct Failure {
 
 impl Access {
     pub(super) fn to(servers: Servers) -> Self {
-        Self { servers, session: Arc::default() }
+        Self { servers, session: Arc::default(), has_moved: Arc::default() }
     }
 
     pub(super) fn endpoints(&self) -> &[Endpoint] {
@@ -77,9 +81,34 @@ impl Access {
                 sleep(RENEWAL_INTERVAL).await;
             }
         };
-        tokio::select! {
-            token = token => Ok(anonymous.with_token(token?)),
+        let may_move = self.endpoints().len() > 1 && !self.has_moved.load(Relaxed);
+        let token = tokio::select! {
+            token = token => token?,
             Some(never) = renew => never,
+            () = self.until_another_is_better(&anonymous, endpoint), if may_move => {
+                self.has_moved.store(true, Relaxed);
+                return Err(io::Error::other("it has fallen silent, and another server answers"));
+            }
+        };
+        self.has_moved.store(false, Relaxed);
+        Ok(anonymous.with_token(token))
+    }
+
+    /// Returns when that server is silent and another is not.
+    async fn until_another_is_better(&self, anonymous: &Connection, endpoint: &Endpoint) {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            if may_read(anonymous).await.is_ok() {
+                continue;
+            }
+            for other in self.endpoints() {
+                if other.authority() != endpoint.authority()
+                    && let Ok(etcd) = Connection::open(&self.servers, other).await
+                    && may_read(&etcd).await.is_ok()
+                {
+                    return;
+                }
+            }
         }
     }
 }
@@ -146,5 +175,49 @@ async fn may_read(caller: &Connection) -> io::Result<bool> {
             // Its versions have several codes for a token that has expired, or is older than a user.
             Some(_) => Ok(false),
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use clap::{Args, Command, FromArgMatches};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// It refuses so many calls on each connection, and then falls silent. Returns its URL.
+    async fn server(answers: usize) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let serve = move |stream| async move {
+            let (mut calls, mut held) = (h2::server::handshake(stream).await.unwrap(), Vec::new());
+            while let Some(Ok((call, mut reply))) = calls.accept().await {
+                if held.len() < answers {
+                    let refusal = http::Response::builder().header("grpc-status", 3);
+                    _ = reply.send_response(refusal.body(()).unwrap(), true);
+                }
+                held.push((call, reply));
+            }
+        };
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(serve(stream));
+            }
+        });
+        url
+    }
+
+    #[tokio::test]
+    async fn a_login_does_not_wait_for_a_silent_server_beside_one_that_answers() {
+        let login = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&login, "baton:sesame").unwrap();
+        let urls = format!("{},{}", server(1).await, server(usize::MAX).await);
+        let flags = ["", "--etcd", &urls, "--etcd-login", login.path().to_str().unwrap()];
+        let flags = Servers::augment_args(Command::new("")).get_matches_from(flags);
+        let access = Access::to(Servers::from_arg_matches(&flags).unwrap());
+        let open = timeout(LOGIN_TIMEOUT_MIN / 3, access.open(&access.endpoints()[0], None));
+        assert!(open.await.expect("it still waits").is_err());
     }
 }
