@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use baton_protocol::Class;
+use baton_protocol::{Class, LocalTime};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Code {
@@ -28,6 +28,8 @@ pub struct Error {
     pub param: Option<&'static str>,
     /// When there will be room, if its tenant is at its limit of tokens a minute.
     pub retry_after_s: Option<u8>,
+    /// The request may yet be served, if its body is rendered again as at that time.
+    pub render_at: Option<LocalTime>,
 }
 
 impl Code {
@@ -49,11 +51,23 @@ impl Code {
     }
 
     pub const fn because(self, message: &'static str) -> Error {
-        Error { code: self, message: Cow::Borrowed(message), param: None, retry_after_s: None }
+        Error {
+            code: self,
+            message: Cow::Borrowed(message),
+            param: None,
+            retry_after_s: None,
+            render_at: None,
+        }
     }
 
     pub fn saying(self, message: String) -> Error {
-        Error { code: self, message: Cow::Owned(message), param: None, retry_after_s: None }
+        Error {
+            code: self,
+            message: Cow::Owned(message),
+            param: None,
+            retry_after_s: None,
+            render_at: None,
+        }
     }
 }
 
@@ -108,14 +122,26 @@ impl Error {
         if class.is_batch() { Self::BATCH_BUSY } else { Self::BUSY }
     }
 
+    pub(crate) fn rendered_otherwise(first_at: LocalTime) -> Self {
+        Self { render_at: Some(first_at), ..Self::MODEL_GONE }
+    }
+
     pub fn invalid(param: Option<&'static str>, message: impl Into<Cow<'static, str>>) -> Self {
-        Self { code: Code::InvalidRequest, message: message.into(), param, retry_after_s: None }
+        Self {
+            code: Code::InvalidRequest,
+            message: message.into(),
+            param,
+            retry_after_s: None,
+            render_at: None,
+        }
     }
 
     /// Its name in the metrics. A tenant that is at its limit does not mean that the fleet is busy.
     pub(crate) fn outcome(&self) -> &'static str {
         if self.retry_after_s.is_some() {
             "over_limit"
+        } else if self.render_at.is_some() {
+            "rendered_again"
         } else if *self == Self::BATCH_BUSY {
             "batch_busy"
         } else {

@@ -4,23 +4,27 @@
 //! The check turns away another request's id at once. The digest is compared when the tokens are at
 //! hand, so two different answers can never be spliced.
 //!
-//! An answer that began without the ID table has longer ids, which also say where its stream is.
+//! Three more numbers say how the answer began, or where its stream is: see [`crate::signer`].
 
 use std::{fmt, str::FromStr};
 
 use baton_protocol::table::FirstStream;
-use baton_protocol::{BodyDigest, NodeId, RequestKey, StreamId, TokenId};
+use baton_protocol::{BodyDigest, Class, NodeId, RequestKey, StreamId, TokenId};
 use baton_usage::Origin;
 use smallvec::{SmallVec, smallvec};
 
+use crate::Chat;
 use crate::hash::mix;
+use crate::signer::{Beginning, Signer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EventId {
     pub tokens: u32,
     digest: u32,
     check: u32,
+    /// Once it is [verified](EventId::verified), only an answer that the table had not heard of has one.
     pub(crate) stream: Option<FirstStream>,
+    pub(crate) beginning: Option<Beginning>,
 }
 
 /// A place in an answer.
@@ -30,8 +34,7 @@ pub struct Cursor {
     tokens: u32,
     digest: u64,
     pub(crate) stream: Option<FirstStream>,
-    pub(crate) answer: StreamId,
-    pub(crate) cached_tokens: u32,
+    pub(crate) beginning: Beginning,
 }
 
 impl Cursor {
@@ -43,8 +46,12 @@ impl Cursor {
             tokens: 0,
             digest: request,
             stream: None,
-            answer: StreamId(0),
-            cached_tokens: 0,
+            beginning: Beginning {
+                name: StreamId(0),
+                cached_tokens: 0,
+                class: Class::Interactive,
+                engine_tag: 0,
+            },
         }
     }
 
@@ -54,7 +61,8 @@ impl Cursor {
     }
 
     pub fn origin(&self) -> Origin {
-        Origin { answer: self.answer.0, cached_tokens: self.cached_tokens }
+        let Beginning { name, cached_tokens, class, .. } = self.beginning;
+        Origin { answer: name.0, cached_tokens, class: class.as_str() }
     }
 
     pub fn advance(&mut self, tokens: &[TokenId]) {
@@ -70,7 +78,7 @@ impl Cursor {
 
     /// Whether `id` was made for this request.
     pub(crate) fn recognises(&self, id: EventId) -> bool {
-        Self { stream: id.stream, ..*self }.id_of(id.tokens, id.digest) == id
+        Self { stream: id.stream, ..*self }.id_of(id.tokens, id.digest).check == id.check
     }
 
     /// Whether `id` was made at this place in this very answer.
@@ -83,7 +91,7 @@ impl Cursor {
         let check = self.stream.map_or(place, |it| {
             mix(mix(place ^ it.id.0) ^ it.decode.0) ^ u64::from(it.cached_tokens)
         });
-        EventId { tokens, digest, check: check as u32, stream: self.stream }
+        EventId { tokens, digest, check: check as u32, stream: self.stream, beginning: None }
     }
 }
 
@@ -113,13 +121,28 @@ impl Checkpoints {
 }
 
 impl EventId {
+    /// Reads its answer's beginning, if it has one that was signed for that request.
+    pub(crate) fn verified(self, signer: &Signer, chat: &Chat) -> Self {
+        let start = Cursor::start(chat.key, chat.body);
+        let signed = self.stream.filter(|_| start.recognises(self));
+        match signed.and_then(|it| signer.verify(chat, it)) {
+            None => self,
+            beginning => Self { beginning, ..start.id_of(self.tokens, self.digest) },
+        }
+    }
+
     /// By hand, as `write!` is too slow to run for every token.
     pub fn write(self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
         bytes.extend_from_slice(b"-");
         bytes.extend_from_slice([self.digest, self.check].map(hex).as_flattened());
         if let Some(FirstStream { id, decode, cached_tokens }) = self.stream {
-            bytes.extend(format!("-{:x}-{:x}-{cached_tokens:x}", id.0, decode.0).bytes());
+            for number in [id.0, decode.0, cached_tokens.into()] {
+                let digits = [(number >> 32) as u32, number as u32].map(hex);
+                let zeros = (number | 1).leading_zeros() as usize / 4;
+                bytes.push(b'-');
+                bytes.extend_from_slice(&digits.as_flattened()[zeros..]);
+            }
         }
     }
 }
@@ -155,6 +178,7 @@ impl FromStr for EventId {
             digest: (tag >> 32) as u32,
             check: tag as u32,
             stream,
+            beginning: None,
         };
         (id.to_string() == text).then_some(id).ok_or(())
     }

@@ -34,6 +34,7 @@ mod request;
 mod retry_cache;
 mod router;
 pub mod shell;
+mod signer;
 mod stop;
 mod suspects;
 mod takeover;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{BLOCK_TOKENS, BlockHash, Tenant, TokenId};
+use baton_protocol::{BLOCK_TOKENS, BlockHash, LocalTime, Tenant, TokenId};
 
 /// Naming blocks takes a while, so the connection's thread builds this.
 #[derive(Clone, Debug)]
@@ -14,6 +14,7 @@ pub struct Prompt {
     /// The root of the chain, and then one for each block.
     hashes: Vec<BlockHash>,
     seen_tokens: usize,
+    rendered_at: Option<LocalTime>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -34,7 +35,8 @@ impl Prompt {
     /// Only prompts of the same tenant and `salt` can share cached pages.
     pub fn new(tenant: Tenant, salt: &str, tokens: Vec<TokenId>) -> Self {
         let hashes = vec![BlockHash::root(tenant, salt)];
-        let mut prompt = Self { tokens: Tokens::default(), hashes, seen_tokens: 0 };
+        let mut prompt =
+            Self { tokens: Tokens::default(), hashes, seen_tokens: 0, rendered_at: None };
         prompt.extend(&tokens);
         prompt
     }
@@ -58,6 +60,15 @@ impl Prompt {
     pub fn reuse(&mut self, Segment { tokens, blocks }: Segment) {
         self.push(tokens, &blocks);
         self.seen_tokens = self.tokens.len;
+    }
+
+    pub fn with_time(self, rendered_at: Option<LocalTime>) -> Self {
+        Self { rendered_at, ..self }
+    }
+
+    /// The time that its chat template was given, if that asked for one.
+    pub(crate) fn rendered_at(&self) -> Option<LocalTime> {
+        self.rendered_at
     }
 
     pub fn tokens(&self) -> &Tokens {

@@ -168,6 +168,7 @@ mod tests {
                 decode_address,
                 cached_tokens: 0,
                 began_on: None,
+                class: None,
             },
             checkpoints: Checkpoints::new(key, body),
         }

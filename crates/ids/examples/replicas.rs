@@ -108,6 +108,8 @@ impl Gateway {
                 began_on: None,
                 engine: None,
                 other_streams: None,
+                class: None,
+                rendering: None,
             };
             [
                 Command::Open(id, Some(BodyDigest(key.0)), None),

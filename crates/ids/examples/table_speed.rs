@@ -38,6 +38,8 @@ fn commands(entry: u64, lease: LeaseId) -> Vec<Command> {
             began_on: None,
             engine: None,
             other_streams: None,
+            class: None,
+            rendering: None,
         };
         let old = id(request.wrapping_sub(OPEN_FOR_ENTRIES * REQUESTS_PER_ENTRY));
         commands.push(Command::Open(id(request), Some(BodyDigest([1; 16])), None));

@@ -1,5 +1,7 @@
 //! What began a sampled answer.
 
+use std::num::NonZeroU64;
+
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
@@ -15,8 +17,22 @@ pub struct Origin {
     pub engine: EngineDigest,
 }
 
+/// A prompt whose chat template has read the clock. Only the same time gives it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Rendering {
+    #[n(0)]
+    pub time: LocalTime,
+    #[n(1)]
+    pub prompt: PromptDigest,
+}
+
+/// What a renderer's clock showed, in its own time zone, as microseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Deserialize)]
+#[cbor(transparent)]
+pub struct LocalTime(pub NonZeroU64);
+
 /// What a vocabulary and a chat template have made of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Deserialize)]
 #[cbor(transparent)]
 pub struct PromptDigest(#[cbor(with = "minicbor::bytes")] [u8; 8]);
 
@@ -33,6 +49,13 @@ impl PromptDigest {
 pub struct EngineDigest(#[cbor(with = "minicbor::bytes")] [u8; 8]);
 
 impl EngineDigest {
+    pub const TAG_BITS: u32 = 12;
+
+    /// Enough of it to tell apart the few engines that serve one model.
+    pub fn tag(self) -> u16 {
+        u16::from_le_bytes([self.0[0], self.0[1]]) % (1 << Self::TAG_BITS)
+    }
+
     pub(crate) fn of(model: &str, layout: &str) -> Self {
         Self(digest("engine", [model.as_bytes(), b"\0", layout.as_bytes()]))
     }

@@ -15,7 +15,8 @@ use serde::Deserialize;
 
 use crate::ids::digest;
 use crate::{
-    BodyDigest, EngineDigest, Forecast, NodeId, RequestKey, RequestName, Seat, Tenant, text,
+    BodyDigest, Class, EngineDigest, Forecast, NodeId, Rendering, RequestKey, RequestName, Seat,
+    Tenant, text,
 };
 
 /// The random number of one table. A table that is founded after a lost majority has another.
@@ -166,6 +167,11 @@ pub struct Owner {
     pub engine: Option<EngineDigest>,
     #[n(8)]
     pub other_streams: Option<Box<OtherStreams>>,
+    /// The class in which the answer began, and so is served and billed.
+    #[n(12)]
+    pub class: Option<Class>,
+    #[n(13)]
+    pub rendering: Option<Box<Rendering>>,
 }
 
 /// The streams of a deterministic answer that may have gone further than its owner's.

@@ -12,7 +12,6 @@ use crate::line::{Event, Line, VERSION};
 pub struct Request {
     pub tenant: Arc<str>,
     pub model: Arc<str>,
-    pub class: &'static str,
     pub id: Box<str>,
     pub prompt_tokens: u32,
     /// For each choice, how many tokens the client has had already.
@@ -25,6 +24,7 @@ pub struct Origin {
     /// Names the answer. Its ID cannot, since that may be forgotten and used again.
     pub answer: u64,
     pub cached_tokens: u32,
+    pub class: &'static str,
 }
 
 pub(crate) struct Connection {
@@ -62,7 +62,7 @@ impl Reading {
             connection: format!("{process}-{number}"),
             tenant: (*request.tenant).into(),
             model: (*request.model).into(),
-            class: request.class.into(),
+            class: origin.class.into(),
             id: (*request.id).into(),
             answer: format!("{:016x}", origin.answer),
             prompt_tokens: request.prompt_tokens,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::peer::Log;
 use baton_protocol::{
-    AttemptId, Call, EngineDigest, Origin, PromptDigest, StreamId, TtftObjective, mix,
+    AttemptId, Call, EngineDigest, Origin, PromptDigest, Rendering, StreamId, TtftObjective,
 };
 
 use crate::admission::Admission;
@@ -13,6 +13,7 @@ use crate::log_cipher::LogCipher;
 use crate::peers::Peers;
 use crate::quotas::Quotas;
 use crate::router::Router;
+use crate::signer::Signer;
 use crate::suspects::Suspects;
 use crate::telemetry::{ModelCounters, Telemetry};
 use crate::{Chat, ClientId, LinkId, Update};
@@ -34,6 +35,7 @@ pub(crate) struct Context<'a> {
     pub(crate) backups: &'a mut Backups,
     pub(crate) suspects: &'a mut Suspects,
     pub(crate) cipher: &'a LogCipher,
+    pub(crate) signer: &'a Signer,
     pub(crate) telemetry: &'a mut Telemetry,
     pub(crate) model_counters: &'a mut ModelCounters,
     pub(crate) updates: &'a mut Vec<(ClientId, Update)>,
@@ -46,9 +48,10 @@ impl Context<'_> {
         *self.serials
     }
 
-    /// Names the stream that an attempt begins, so that no other gateway's has that name.
-    pub(super) fn stream_of(&self, attempt: AttemptId) -> StreamId {
-        StreamId(mix(self.ids.lease().get()) ^ attempt.0)
+    /// Names the stream that an attempt begins on that decode.
+    pub(super) fn stream_of(&self, chat: &Chat, attempt: AttemptId, decode: LinkId) -> StreamId {
+        let engine_tag = self.router.engine(decode).map_or(0, EngineDigest::tag);
+        self.signer.name_stream(chat, (self.ids.lease(), attempt), engine_tag)
     }
 
     pub(super) fn is_suspect(&self, chat: &Chat) -> bool {
@@ -72,12 +75,17 @@ impl Context<'_> {
         Origin { prompt: self.prompt_digest(chat), engine }
     }
 
-    /// Another vocabulary or template has read the request, or the same on another day.
+    /// Another vocabulary or template has read the request.
     pub(super) fn is_of_another_prompt(&self, chat: &Chat, log: &Log) -> bool {
         log.origin.is_some_and(|it| it.prompt != self.prompt_digest(chat))
     }
 
-    fn prompt_digest(&self, chat: &Chat) -> PromptDigest {
+    pub(super) fn rendering_of(&self, chat: &Chat) -> Option<Box<Rendering>> {
+        let time = chat.prompt.rendered_at()?;
+        Some(Box::new(Rendering { time, prompt: self.prompt_digest(chat) }))
+    }
+
+    pub(super) fn prompt_digest(&self, chat: &Chat) -> PromptDigest {
         PromptDigest::of(self.router.model(), chat.prompt.name())
     }
 }

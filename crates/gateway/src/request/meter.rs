@@ -32,12 +32,12 @@ impl Request {
     /// Sends the readers as much as the limit allows of the first `length` tokens, of which the ending
     /// counts as one.
     pub(super) fn deliver_within_limit(&mut self, context: &mut Context, length: usize) {
-        let Self { meter: Some(meter), answer, .. } = self else { return };
+        let Self { meter: Some(meter), answer, details, .. } = self else { return };
         let (claim, readers) = (&meter.claim, answer.places().len());
         meter.is_paused = false;
         if let Some(place) = answer.earliest_newcomer().filter(|_| length > 0) {
             match context.quotas.check_reader(context.now, claim, meter.counted.max(place)) {
-                Ok(()) => answer.start_newcomers(context, context.ids.unheard_stream(claim.key)),
+                Ok(()) => answer.start_newcomers(context, &details.chat),
                 Err(wait) => meter.is_paused = wait == Wait::ForRoom,
             }
         }

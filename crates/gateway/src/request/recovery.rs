@@ -9,7 +9,7 @@ use baton_ids::Swap;
 use baton_protocol::table::{Owner, TableId, Version};
 use baton_protocol::{AttemptId, Call};
 
-use super::{Context, Hold, Request, State, Stream, is_cut_off};
+use super::{Context, Hold, Meter, Request, State, Stream, is_cut_off};
 use crate::retry_cache::Base;
 use crate::takeover::{OwnLog, Takeover, Verdict};
 use crate::telemetry::Milestone;
@@ -123,7 +123,11 @@ impl Request {
         let own_stream = self.answer.stream.as_ref().map(|it| it.id);
         let has_its_ending =
             self.answer.log.finish.is_some() && owner.as_ref().map(|it| it.stream) == own_stream;
-        if self.takeover.read(owner.clone(), has_its_ending) == OwnLog::Drop {
+        let is_forgotten = self.has_a_forgotten_log(owner.as_ref());
+        if is_forgotten {
+            self.meter = Meter::of(&self.details.chat, 0);
+        }
+        if self.takeover.read(owner.clone(), has_its_ending) == OwnLog::Drop || is_forgotten {
             let is_elsewhere =
                 owner.as_ref().is_some_and(|it| it.version.lease != context.ids.lease());
             self.details.swaps.set_has_a_rival(is_elsewhere && !self.is_sampled());
@@ -135,13 +139,11 @@ impl Request {
             self.answer.restart(&self.details.chat, self.answer.delivered());
             self.enter(context, State::Queued);
         }
-        if let Some(owner) = owner {
-            self.details.unheard.add(&owner);
-            // If its log is lost, only the same weights can generate it again.
-            let origin = owner.engine.map(|engine| context.origin_of(&self.details.chat, engine));
-            self.answer.log.origin = self.answer.log.origin.or(origin);
-            self.answer.stream = Some(owner.into());
+        if let Some(owner) = &owner {
+            self.details.unheard.add(owner);
+            self.answer.stream = Some(owner.clone().into());
         }
+        self.recall_beginning(context, owner.as_ref());
         // The owner may never hear that it has won, so its swap alone ends nobody's answer.
         if self.answer.has_any_reader_started() {
             self.takeover.ask_rival_first();
@@ -155,7 +157,8 @@ impl Request {
         let key = self.key();
         let other_streams = self.details.unheard.besides(stream.id).filter(|_| !self.is_sampled());
         let engine = self.answer.log.origin.map(|it| it.engine);
-        let hints = baton_ids::Hints { engine, other_streams };
+        let rendering = context.rendering_of(&self.details.chat);
+        let hints = baton_ids::Hints { engine, other_streams, rendering };
         let send = |expected| context.ids.swap(context.now, key, expected, stream, hints).ok_or(());
         if self.takeover.swap(send).is_err() {
             self.fail(context, &Error::UNSWAPPED);

@@ -64,7 +64,7 @@ impl Request {
         if context.admission.logs.may_send_log(self.log().weight()) {
             let park = Park {
                 attempt,
-                stream: context.stream_of(attempt),
+                stream: context.stream_of(&self.details.chat, attempt, decode),
                 tenant: chat.tenant,
                 key: chat.key,
                 log: context.cipher.seal_log(chat.key, chat.prompt.name(), self.log()),
@@ -81,7 +81,13 @@ impl Request {
         if version.is_some_and(|it| self.details.reminders.offer == Some((id, it))) {
             self.details.reminders.kept_on = Some(decode);
             self.details.earlier.unpark();
-            self.answer.move_to(context.stream_of(id), decode.node, context.router.address(decode));
+            let chat = &self.details.chat;
+            self.answer.move_to(
+                chat,
+                context.stream_of(chat, id, decode),
+                decode.node,
+                context.router.address(decode),
+            );
             self.swap(context);
         }
     }

@@ -30,6 +30,7 @@ impl Unheard {
             decode_address: Default::default(),
             cached_tokens: own.cached_tokens,
             began_on: Some(own.first()).filter(|&first| first != id),
+            class: own.class,
         });
         for stream in others.chain([own.clone()]) {
             self.remove(stream.id);

@@ -240,6 +240,8 @@ impl World {
                 began_on: None,
                 engine: None,
                 other_streams: None,
+                class: None,
+                rendering: None,
             };
             sent.push_back((expected, owner));
             Ok::<_, std::convert::Infallible>(version)

@@ -15,7 +15,7 @@ pub(super) struct Hold {
     /// The latest that this gateway has heard of.
     pub(super) owner: Option<Owner>,
     pub(super) ownership: Ownership,
-    /// A swap counts as admission, since it may have won.
+    /// A swap counts as admission, since it may have won. So does any retry of an answer that has begun.
     pub(super) was_admitted: bool,
     /// The open that is under way.
     pub(super) opening: Option<WaitId>,

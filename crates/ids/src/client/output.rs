@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Call, OtherStreams, Owner, StreamId, Version};
-use baton_protocol::{EngineDigest, NodeId, RequestKey};
+use baton_protocol::{Class, EngineDigest, NodeId, Rendering, RequestKey};
 
 /// The gateway's own number for a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub struct Stream {
     pub cached_tokens: u32,
     /// The stream that made the answer's first token, if that was another.
     pub began_on: Option<StreamId>,
+    /// The answer's, unless an earlier release began it.
+    pub class: Option<Class>,
 }
 
 impl Stream {
@@ -34,9 +36,9 @@ impl Stream {
 
 impl From<Owner> for Stream {
     fn from(
-        Owner { stream: id, decode, decode_address, cached_tokens, began_on, .. }: Owner,
+        Owner { stream: id, decode, decode_address, cached_tokens, began_on, class, .. }: Owner,
     ) -> Self {
-        Self { id, decode, decode_address, cached_tokens, began_on }
+        Self { id, decode, decode_address, cached_tokens, began_on, class }
     }
 }
 
@@ -45,6 +47,7 @@ impl From<Owner> for Stream {
 pub struct Hints {
     pub engine: Option<EngineDigest>,
     pub other_streams: Option<Box<OtherStreams>>,
+    pub rendering: Option<Box<Rendering>>,
 }
 
 /// For the shell. Each names a replica by its ordinal.

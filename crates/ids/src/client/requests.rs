@@ -106,8 +106,8 @@ impl Client {
         now: Duration,
         key: RequestKey,
         expected: Option<Version>,
-        Stream { id: stream, decode, decode_address, cached_tokens, began_on }: Stream,
-        Hints { engine, other_streams }: Hints,
+        Stream { id: stream, decode, decode_address, cached_tokens, began_on, class }: Stream,
+        Hints { engine, other_streams, rendering }: Hints,
     ) -> Option<Version> {
         self.observe(now);
         let (is_ready, is_answering) = (self.is_ready(), self.is_answering(now));
@@ -133,6 +133,8 @@ impl Client {
             began_on,
             engine,
             other_streams,
+            class,
+            rendering,
         };
         hold.was_admitted |= matches!(hold.grant, Grant::Body | Grant::Unreported);
         match hold.grant {
@@ -282,6 +284,7 @@ impl Client {
             Ok(_) if hold.body.is_none() => hold.grant = Grant::Upload,
             Ok(owner) => {
                 (hold.grant, hold.owner) = (Grant::Body, owner.clone());
+                hold.was_admitted |= owner.is_some();
                 self.events.push(Event::Opened { key, owner });
             }
             Err(error @ Error::Conflict) if hold.grant != Grant::Body => {

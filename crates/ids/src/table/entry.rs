@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 /// A release that changes the effect of any entry, or adds a command or a field, raises this and keeps
 /// the old rules for entries that name them. Its leader may name the new rules only while every
 /// replica knows them, and its gateways may send a new command only to such a leader.
-pub(crate) const RULES: u32 = 3;
+pub(crate) const RULES: u32 = 4;
 
 /// Those of a replica that does not say which it knows.
 pub(crate) const FIRST_RULES: u32 = 1;
@@ -19,13 +19,19 @@ pub(crate) const FIRST_RULES: u32 = 1;
 /// The first by which an owner names its engine and its answer's other streams.
 const HINTS_FROM_RULES: u32 = 3;
 
+/// The first by which an owner says how its answer began, and any retry of that answer renews its ID.
+pub(super) const BEGINNINGS_FROM_RULES: u32 = 4;
+
 /// Removes the fields that a replica with only those rules would not read.
 pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
-    let owner = match command {
+    let mut owner = match command {
         Command::SetOwner { owner, .. } => Some(owner),
         Command::Report(report) => report.owner.as_mut(),
         _ => None,
     };
+    if let Some(owner) = owner.as_mut().filter(|_| rules < BEGINNINGS_FROM_RULES) {
+        (owner.class, owner.rendering) = (None, None);
+    }
     if let Some(owner) = owner.filter(|_| rules < HINTS_FROM_RULES) {
         (owner.engine, owner.other_streams) = (None, None);
     }

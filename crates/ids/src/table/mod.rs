@@ -174,7 +174,10 @@ impl Table {
             Command::Report(report) => return self.report(lease, *report, limits, notices),
             Command::Renew(announced_below) => return self.renew(lease, announced_below),
             Command::Close { key, was_admitted, late_by } => {
-                let known_for = if was_admitted { MEMORY } else { Duration::ZERO };
+                // A retry may be refused before its gateway has heard that the answer had begun.
+                let has_begun = settings.rules >= entry::BEGINNINGS_FROM_RULES
+                    && self.records.get(self.times.now, key).is_some_and(|it| it.owner.is_some());
+                let known_for = if was_admitted || has_begun { MEMORY } else { Duration::ZERO };
                 self.close(lease, key, known_for.saturating_sub(late_by.unwrap_or_default()));
             }
             Command::Announce(number) => self.lease(lease).announced.insert(number),
@@ -300,6 +303,8 @@ impl Table {
             began_on: None,
             engine: None,
             other_streams: None,
+            class: None,
+            rendering: None,
         })
     }
 

@@ -223,14 +223,17 @@ fn an_upload_outlasts_a_request_with_its_id_and_is_found_by_a_cancel() {
 }
 
 #[test]
-fn retries_that_are_turned_away_do_not_keep_an_id_known_even_at_its_owner() {
+fn a_retry_that_is_turned_away_renews_its_id_and_another_body_does_not() {
     let (mut fleet, a) = (Fleet::new(1), id("a"));
     fleet.serve(0, a);
     fleet.close(0, a);
     fleet.pass(seconds(50));
     assert!(fleet.open(0, a, BODY).unwrap().is_some());
     fleet.close(0, a);
-    fleet.pass(seconds(12));
+    fleet.pass(seconds(58));
+    assert_eq!(fleet.open(1, a, OTHER_BODY), Err(Error::Conflict));
+    fleet.close(1, a);
+    fleet.pass(seconds(4));
     assert_eq!(fleet.open(1, a, OTHER_BODY), Ok(None));
 }
 

@@ -67,6 +67,7 @@ pub fn stream(number: u64) -> Stream {
         decode_address,
         cached_tokens: 0,
         began_on: None,
+        class: None,
     }
 }
 

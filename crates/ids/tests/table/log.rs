@@ -130,6 +130,8 @@ pub fn owner(gateway: u64, count: u32) -> Owner {
         began_on: None,
         engine: None,
         other_streams: None,
+        class: None,
+        rendering: None,
     }
 }
 

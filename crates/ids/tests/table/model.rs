@@ -118,7 +118,7 @@ impl Model {
 impl Record {
     fn close(&mut self, now: u64, gateway: u64, was_admitted: bool) {
         let Some(has_body) = self.holders.remove(&gateway) else { return };
-        if self.is_cancelled || (has_body && was_admitted) {
+        if self.is_cancelled || (has_body && (was_admitted || self.owner.is_some())) {
             self.until = now + MINUTE;
         }
     }

@@ -40,7 +40,6 @@ impl Api {
         let request = Request {
             tenant: tenant_name.clone().unwrap_or_else(|| pseudonym(chat.tenant)),
             model: (*chat.model).into(),
-            class: chat.terms.class.as_str(),
             id: id.into(),
             prompt_tokens: chat.prompt.tokens().len() as u32,
             skipped: choices.map(|choice| place(choice).map_or(0, |it| it.id.tokens)).collect(),

@@ -62,8 +62,14 @@ impl Lone {
     /// The other gateway has begun that answer, on the decode node of that name, and its client has gone.
     pub fn give_to_peer(&mut self, chat: &Chat, decode: &str) {
         let (decode, decode_address) = (member(decode, Role::Decode).id(), decode.into());
-        let stream =
-            Stream { id: StreamId(0), decode, decode_address, cached_tokens: 0, began_on: None };
+        let stream = Stream {
+            id: StreamId(0),
+            decode,
+            decode_address,
+            cached_tokens: 0,
+            began_on: None,
+            class: None,
+        };
         self.open_at_peer(chat);
         self.other.swap(self.now, chat.key, None, stream, Default::default()).expect("it is open");
         self.other.close(self.now, chat.key);

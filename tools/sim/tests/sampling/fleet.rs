@@ -98,7 +98,7 @@ pub struct Client {
     pub chat: Chat,
     /// With those of the connections that it resumes.
     pub tokens: Vec<TokenId>,
-    cursor: Option<Cursor>,
+    pub cursor: Option<Cursor>,
     /// Those of the tokens that come next.
     logprobs: Vec<Logprob>,
     pub ending: Option<Result<(), Error>>,

@@ -1,6 +1,7 @@
 //! An ID has one sample, made by one model.
 
 mod backups;
+mod beginnings;
 mod begun;
 mod cache_hits;
 mod fleet;
@@ -477,7 +478,7 @@ fn nor_do_they_speak_for_a_gateway_that_had_tokens() {
 }
 
 #[test]
-fn retries_that_are_refused_do_not_keep_an_id_known() {
+fn an_id_whose_answer_is_lost_is_free_a_minute_after_its_last_retry() {
     for last in [chat(), chat_of("id", TokenId(10))] {
         let mut fleet = Fleet::new(&NODES);
         ["g0", "g1"].into_iter().for_each(|gateway| fleet.no_tokens(gateway, &chat()));
@@ -485,9 +486,14 @@ fn retries_that_are_refused_do_not_keep_an_id_known() {
         let ended_at = fleet.now;
         fleet.start("g0");
         fleet.restart_decodes();
-        while fleet.now < ended_at + 58 * SECOND {
+        while fleet.now < ended_at + 130 * SECOND {
             fleet.run(SECOND);
             fleet.whole("g1", &chat()).assert_failed_with(LOST);
+        }
+        let retried_at = fleet.now;
+        while fleet.now < retried_at + 58 * SECOND {
+            fleet.run(SECOND);
+            fleet.whole("g1", &chat_of("id", TokenId(11))).assert_failed_with("another body");
         }
         fleet.run(4 * SECOND);
         fleet.whole("g1", &last).answer();
