@@ -8,6 +8,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use baton_usage::Sum;
 
+const GZIP_START: &[u8] = b"\x1f\x8b";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The logs of all gateways, in any order. `-` is standard input.
@@ -54,6 +56,11 @@ fn read(path: &Path, sum: &mut Sum) -> Result<()> {
         Some("-") => Box::new(io::stdin().lock()),
         _ => Box::new(File::open(path)?),
     };
+    let mut reader = BufReader::new(reader);
+    ensure!(
+        !reader.fill_buf()?.starts_with(GZIP_START),
+        "it is compressed: use `zcat -f FILE... | baton usage -`"
+    );
     let reader = BufReader::new(baton_text::decoded(reader));
     for (line, number) in reader.split(b'\n').zip(1u64..) {
         sum.add(&line?).with_context(|| format!("line {number}"))?;

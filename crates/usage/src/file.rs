@@ -2,15 +2,18 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use memchr::memrchr;
+use memchr::{memchr, memrchr};
 
 /// The lock only keeps a file tidy, and its holder may be paused. So it is waited for no longer.
 const LOCK_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// A pipe mixes no other writer's bytes into a write of up to this size.
+const PIPE_BUF: usize = 4096;
 
 pub(crate) struct LogFile {
     path: PathBuf,
@@ -51,7 +54,8 @@ impl LogFile {
         let mut written = if is_regular { self.mend_last_line()? } else { 0 };
         let mut result = Ok(());
         while written < self.unstored.len() && result.is_ok() {
-            match write(&self.file, &self.unstored[written..]) {
+            let rest = &self.unstored[written..];
+            match write(&self.file, if is_regular { rest } else { first_lines(rest) }) {
                 Ok(0) => result = Err(io::ErrorKind::WriteZero.into()),
                 Ok(bytes) => written += bytes,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -79,7 +83,9 @@ impl LogFile {
     fn follow_rotation(&mut self) -> io::Result<()> {
         let identity = |it: fs::Metadata| (it.dev(), it.ino());
         if fs::metadata(&self.path).map(identity).ok() != Some(identity(self.file.metadata()?)) {
-            (self.file, self.torn) = (open(&self.path)?, None);
+            self.file = open(&self.path)?;
+            self.unstored.drain(..self.readable_torn_bytes());
+            self.torn = None;
         }
         Ok(())
     }
@@ -96,12 +102,28 @@ impl LogFile {
         if last != *b"\n" {
             (&self.file).write_all(b"\n")?;
         }
-        Ok(0)
+        Ok(self.readable_torn_bytes())
     }
+
+    /// A torn line's length, if it lacks only its line feed. It can be read, so it is not written again.
+    fn readable_torn_bytes(&self) -> usize {
+        let torn = self.torn.as_ref().filter(|it| self.unstored[it.line_bytes] == b'\n');
+        torn.map_or(0, |it| it.line_bytes + 1)
+    }
+}
+
+/// As many as a pipe keeps together, and at least one.
+fn first_lines(lines: &[u8]) -> &[u8] {
+    let end = memrchr(b'\n', &lines[..lines.len().min(PIPE_BUF)]).or_else(|| memchr(b'\n', lines));
+    end.map_or(lines, |it| &lines[..=it])
 }
 
 fn open(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).append(true).create(true).mode(0o640).open(path)?;
+    if file.metadata()?.file_type().is_fifo() {
+        // As its own reader, it would not be told that nobody takes its lines.
+        return File::options().write(true).open(path);
+    }
     // A new file outlives a loss of power only if its directory is synced too. Not all can be.
     if let Some(directory) = path.canonicalize().ok().as_deref().and_then(Path::parent) {
         _ = File::open(directory).and_then(|it| it.sync_all());
@@ -182,6 +204,30 @@ mod tests {
         assert!(store(&mut LogFile::open(&file.path).unwrap(), "other\n", usize::MAX));
         assert!(store(&mut file, "", usize::MAX));
         assert_eq!(text(&file), "one\ntw\nother\ntwo\n");
+    }
+
+    #[test]
+    fn a_line_that_lacks_only_its_line_feed_is_not_written_twice() {
+        let (_directory, mut file) = file_with("");
+        assert!(!store(&mut file, "one\ntwo\n", 3));
+        assert!(store(&mut LogFile::open(&file.path).unwrap(), "other\n", usize::MAX));
+        assert!(store(&mut file, "", usize::MAX));
+        assert_eq!(text(&file), "one\nother\ntwo\n");
+    }
+
+    #[test]
+    fn a_pipe_gets_writes_that_it_keeps_together_and_none_once_its_reader_has_gone() {
+        let (reader, writer) = io::pipe().unwrap();
+        let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&writer));
+        let mut file = LogFile::open(path.as_ref()).unwrap();
+        file.unstored().extend("a line\n".repeat(2000).bytes());
+        let write = |_: &File, bytes: &[u8]| {
+            assert!(bytes.len() <= 4096 && bytes.ends_with(b"\n"));
+            Ok(bytes.len())
+        };
+        file.store_by(write).unwrap();
+        drop(reader);
+        assert!(!store(&mut file, "unread\n", usize::MAX));
     }
 
     #[test]

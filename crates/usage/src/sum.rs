@@ -1,7 +1,8 @@
 //! The rule for summing a log.
 //!
 //! Each connection counts by its furthest line. An answer's prompt counts once, however many
-//! connections have read it. A place in an answer that has been written twice is a replay.
+//! connections have read it. A place in an answer that has been written twice is a replay. One before
+//! a resume's start has been written, even if a kill has lost the line that said so.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::SystemTime;
@@ -15,7 +16,7 @@ use crate::line::{Line, START, VERSION};
 pub struct Sum {
     since: Option<SystemTime>,
     until: Option<SystemTime>,
-    /// By tenant and answer, and then by connection.
+    /// By tenant and answer. A connection may be there more than once, until they are [merged](merge).
     answers: HashMap<[Box<str>; 2], Vec<Connection>>,
     accounts: BTreeMap<Account, usize>,
     torn_lines: u64,
@@ -71,10 +72,13 @@ impl Sum {
     pub fn add(&mut self, text: &[u8]) -> Result<(), BadLine> {
         let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
         // A loss of power may leave zeros. A line may also follow a torn one directly.
-        for mut text in text.trim_ascii().split(|&byte| byte == 0) {
+        for (index, mut text) in text.trim_ascii().split(|&byte| byte == 0).enumerate() {
             while !text.is_empty() {
                 let (earlier, last) = text.split_at(memmem::rfind(text, START).unwrap_or(0));
-                match parse(last)? {
+                let has_lost_its_start =
+                    index > 0 && !last.starts_with(START) && last.ends_with(b"}");
+                let line = if has_lost_its_start { None } else { parse(last)? };
+                match line {
                     Some(line) => self.count(line)?,
                     None => self.torn_lines += 1,
                 }
@@ -94,6 +98,7 @@ impl Sum {
         // What had been used as the period began, and as it ended.
         let mut sums = [(); 2].map(|()| vec![Total::default(); self.accounts.len()]);
         for mut connections in self.answers.into_values() {
+            merge(&mut connections);
             connections
                 .sort_by(|one, other| (one.began, &one.name).cmp(&(other.began, &other.name)));
             for (moment, totals) in sums.iter_mut().enumerate() {
@@ -129,31 +134,47 @@ impl Sum {
         }
         let answer = [&*line.tenant, &*line.answer].map(Box::from);
         let connections = self.answers.entry(answer).or_insert_with(|| Vec::with_capacity(1));
-        let found = connections.binary_search_by(|it| it.name.cmp(&line.connection));
-        let index = found.unwrap_or_else(|index| {
-            let (account, next) = ([line.tenant, line.model, line.class], self.accounts.len());
-            let connection = Connection {
-                name: line.connection,
-                account: *self.accounts.entry(account.map(String::from)).or_insert(next),
-                began: time,
-                prompt_tokens: line.prompt_tokens,
-                cached_tokens: line.cached_tokens,
-                spans: Default::default(),
-            };
-            connections.insert(index, connection);
-            index
-        });
-        let connection = &mut connections[index];
-        connection.began = connection.began.min(time);
+        if connections.len() == connections.capacity() {
+            merge(connections);
+            connections.reserve_exact(connections.len() - 1);
+        }
+        let (account, next) = ([line.tenant, line.model, line.class], self.accounts.len());
         let is_in_period = self.since.is_none_or(|since| time >= since);
-        for spans in &mut connection.spans[usize::from(is_in_period)..] {
-            // A connection's spans only grow, so the furthest are also the greatest.
-            if line.spans > *spans {
-                spans.clone_from(&line.spans);
-            }
+        let mut connection = Connection {
+            name: line.connection,
+            account: *self.accounts.entry(account.map(String::from)).or_insert(next),
+            began: time,
+            prompt_tokens: line.prompt_tokens,
+            cached_tokens: line.cached_tokens,
+            spans: [if is_in_period { Vec::new() } else { line.spans.clone() }, line.spans],
+        };
+        if !connections.last_mut().is_some_and(|it| it.absorb(&mut connection)) {
+            connections.push(connection);
         }
         Ok(())
     }
+}
+
+impl Connection {
+    /// Takes in what other lines say. False if they are another connection's.
+    fn absorb(&mut self, other: &mut Self) -> bool {
+        if self.name != other.name {
+            return false;
+        }
+        self.began = self.began.min(other.began);
+        for (own, others) in self.spans.iter_mut().zip(&mut other.spans) {
+            // A connection's spans only grow, so the furthest are also the greatest.
+            if others > own {
+                std::mem::swap(own, others);
+            }
+        }
+        true
+    }
+}
+
+fn merge(connections: &mut Vec<Connection>) {
+    connections.sort_by(|one, other| one.name.cmp(&other.name));
+    connections.dedup_by(|later, earlier| earlier.absorb(later));
 }
 
 impl Total {
@@ -170,7 +191,7 @@ impl Total {
             spans.sort();
             let mut reached = 0;
             for &[from, to] in spans {
-                self.answer_tokens += u64::from(to - from);
+                self.answer_tokens += u64::from(to - from.min(reached));
                 self.replayed_tokens += u64::from(reached.clamp(from, to) - from);
                 reached = reached.max(to);
             }

@@ -1,6 +1,6 @@
 //! The rule for summing, on a file of each version. Those files must never be changed.
 
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use baton_usage::{BadLine, Sum};
 
@@ -67,4 +67,37 @@ fn a_new_field_is_passed_over_but_a_new_version_or_a_damaged_line_is_an_error() 
     {
         assert!(matches!(add(from, to), Err(BadLine::Shape(_))), "{to}");
     }
+}
+
+#[test]
+fn a_line_whose_start_a_loss_of_power_has_zeroed_spoils_no_other() {
+    let line = VERSION_1.lines().next().unwrap();
+    for zeros in 1..line.len() {
+        let torn = "\0".repeat(zeros) + &line[zeros..];
+        assert_eq!(totals(VERSION_1.lines().chain([&*torn]), None, None), TOTALS);
+    }
+}
+
+/// The first line of another connection of Ada's answer, which begins after that many tokens.
+fn resume(connection: u32, after: u32) -> String {
+    let line = VERSION_1.lines().next().unwrap().replace("d2-1", &format!("d2-{connection:06}"));
+    line.replace("[[0,1]]", &format!("[[{after},{}]]", after + 1))
+}
+
+#[test]
+fn a_resume_bills_the_tokens_before_it_whose_line_was_lost() {
+    assert_eq!(totals([resume(1, 0), resume(2, 200)], None, None), [[1, 1200, 512, 201, 0]]);
+}
+
+#[test]
+fn many_retries_of_one_answer_take_no_longer_to_sum_in_any_order() {
+    const RETRIES: u32 = 100_000;
+    let time = |lines: Vec<String>| {
+        let began = Instant::now();
+        assert_eq!(totals(lines, None, None)[0][4], u64::from(RETRIES - 1));
+        began.elapsed()
+    };
+    let lines = (0..RETRIES).map(|it| resume(it, 0));
+    let (forwards, backwards) = (time(lines.clone().collect()), time(lines.rev().collect()));
+    assert!(backwards < 10 * forwards + Duration::from_secs(3), "{backwards:?} and {forwards:?}");
 }

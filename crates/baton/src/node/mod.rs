@@ -13,6 +13,7 @@ mod nic;
 mod page_path;
 mod process;
 mod sidecar;
+mod usage_log;
 mod vllm;
 mod worker;
 
@@ -30,6 +31,7 @@ pub use nic::{command as nic_command, nic};
 pub use page_path::RdmaPort;
 pub use process::{allow_most_files, boot_id};
 pub use sidecar::{SidecarArgs, sidecar};
+pub use usage_log::{LinesLost, share_streams};
 pub use vllm::{check_installed, keep};
 pub use worker::worker;
 

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use baton_admin::signal;
 use baton_protocol::{Role, Zone};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::node::{Addresses, Advertised, Announcement};
+use crate::node::{Addresses, Advertised, Announcement, LinesLost};
 use crate::state_dir::Entry;
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(20);
@@ -45,6 +45,8 @@ pub struct Supervisor {
     pub scheme: &'static str,
     pub restarts: bool,
     pub has_usage_log: bool,
+    /// One of its processes has given up on that log's disk.
+    pub has_lost_lines: bool,
     pub vitals: watch::Sender<Vitals>,
 }
 
@@ -59,7 +61,8 @@ pub struct Vitals {
 
 impl Supervisor {
     /// Runs the node, and lists it at `place` in the roster. A message on `stop` drains it, and
-    /// dropping the sender kills it. Fails only if the node cannot start the first time.
+    /// dropping the sender kills it. Fails only if the node cannot start the first time, or
+    /// once it has stopped, if its usage log lacks lines.
     pub async fn run(
         mut self,
         roster: Roster,
@@ -73,7 +76,7 @@ impl Supervisor {
             let ending = self.run_once(&roster, place, stop.clone()).await;
             self.vitals.send_replace(Vitals { is_running: false, ended_at: Some(Instant::now()) });
             if stop.has_changed().unwrap_or(true) {
-                return Ok(());
+                break;
             }
             match ending {
                 Ok(status) => log(&self.name, format_args!("ended ({status})")),
@@ -84,11 +87,16 @@ impl Supervisor {
                 back_off = BACK_OFF_MIN;
             }
             tokio::select! {
-                _ = stop.changed() => return Ok(()),
+                _ = stop.changed() => break,
                 () = sleep(back_off), if self.restarts => log(&self.name, "starting again"),
             }
             back_off = (back_off * 2).min(BACK_OFF_MAX);
         }
+        ensure!(
+            !self.has_lost_lines,
+            LinesLost(format!("{}: lines of its usage log are lost", self.name))
+        );
+        Ok(())
     }
 
     /// One life of the node. When this returns, its process is gone, and its NIC's or its vLLM's.
@@ -141,11 +149,12 @@ impl Supervisor {
 
         if self.has_usage_log && child.try_wait()?.is_none() {
             _ = signal(pid, Signal::QUIT).and_then(|()| signal(pid, Signal::CONT));
-            _ = tokio::time::timeout(USAGE_LOG_TIMEOUT, child.wait()).await;
+            self.has_lost_lines |= timeout(USAGE_LOG_TIMEOUT, child.wait()).await.is_err();
         }
         // Nodes keep nothing else on disk, and a frozen one would heed no gentler signal.
         _ = child.start_kill();
         let status = child.wait().await?;
+        self.has_lost_lines |= status.code() == Some(LinesLost::STATUS.into());
         let helpers = [keeper_pid, nic_pid].into_iter().flatten();
         for helper in helpers.filter_map(|pid| Pid::from_raw(pid.cast_signed())) {
             // It is ending too. This fails, harmlessly, if its worker saw it die first.

@@ -4,10 +4,11 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::thread;
 
 use baton_lab::fleet::{Fleet, Signal, signal};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -281,4 +282,58 @@ fn a_log_that_cannot_be_opened_or_a_file_that_is_no_log_is_an_error() {
     fs::write(logs.path(), "\nada sk-1\n").unwrap();
     let said = complaint(baton("usage").arg(logs.path()));
     assert!(said.contains("usage: line 2: it is not a line of a usage log"), "{said}");
+    fs::write(logs.path(), b"\x1f\x8b\x08").unwrap();
+    assert!(complaint(baton("usage").arg(logs.path())).contains("zcat"));
+}
+
+#[test]
+fn a_whole_answer_that_a_cancel_cuts_off_is_not_billed() {
+    let logs = Logs::new();
+    let fleet = start(&format!("--decode 1 --profile instant {}", logs.flag()));
+    let (api, chat) = (gateway(&fleet, 0), Chat::new(1, 250_000).with("stream", false));
+    let reply = api.send(&chat).reply();
+    wait_until("the cancel", || api.cancel(&chat) == 200);
+    assert!(reply.status == 200 && reply.breaks());
+    api.assert_answers(&Chat::new(1, 3));
+    wait_until("its last line", || logs.lines("end").iter().any(|it| it["outcome"] == "ok"));
+    assert_eq!([&logs.total()["requests"], &logs.total()["answer_tokens"]], [1, 3]);
+}
+
+/// Has `baton up` serve one request with that log, and tells it to stop.
+fn serve_once_and_stop(log: &str, output: impl Into<Stdio>) -> (Child, TempDir) {
+    let state = TempDir::new().unwrap();
+    let mut up =
+        baton(&format!("up --supervised --port 0 --decode 1 --usage-log {log} --state-dir"));
+    let up = up.arg(state.path()).stdout(output).stderr(Stdio::null()).spawn().unwrap();
+    let fleet = wait_for("the fleet", || Fleet::attach(state.path()).ok());
+    gateway(&fleet, 0).assert_answers(&Chat::new(1, 20));
+    signal(up.id(), Signal::TERM).unwrap();
+    (up, state)
+}
+
+#[test]
+fn a_log_on_standard_output_has_every_line_and_nothing_else() {
+    let logs = Logs::new();
+    let (mut up, _state) = serve_once_and_stop("/dev/stdout", File::create(logs.path()).unwrap());
+    assert!(up.wait().unwrap().success());
+    assert_eq!(logs.total()["answer_tokens"], 20);
+}
+
+#[test]
+fn baton_up_fails_if_a_gateway_has_lost_lines() {
+    let (mut up, _state) = serve_once_and_stop("/dev/full", Stdio::null());
+    assert_eq!(up.wait().unwrap().code(), Some(74));
+}
+
+#[test]
+fn a_limit_on_the_size_of_files_cuts_no_stream_and_loses_no_line() {
+    let logs = Logs::new();
+    let fleet = start(&format!("--decode 1 {}", logs.flag()));
+    let pid = Pid::from_raw(fleet.node("gateway-0").unwrap().pid.cast_signed());
+    let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit(Some(10));
+    gateway(&fleet, 0).assert_answers(&Chat::new(1, 20));
+    limit(None);
+    logs.wait_for_ends(1);
+    assert_eq!(logs.total()["answer_tokens"], 20);
 }
