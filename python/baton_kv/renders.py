@@ -10,6 +10,7 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
+from .clock import CLOCK, Clock
 from .grammars import names_a_special_token, special_ids
 from .hooks import find
 from .patterns import is_misread
@@ -74,11 +75,13 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 raise Unfit("beside `tools`, vLLM would misread its escapes. Write it as EBNF")
         # Any grammar that vLLM adds is theirs.
         field = "tools"
-        outer = OWNER.set((tenant, salt))
+        clock = Clock(_query(scope, "time"))
+        outer, outer_clock = OWNER.set((tenant, salt)), CLOCK.set(clock)
         try:
             answer = await call(app, scope, body, receive)
         finally:
             OWNER.reset(outer)
+            CLOCK.reset(outer_clock)
         if answer.status_code == 200 and b'"structured_outputs":{' in (text := bytes(answer.body)):
             rendered = json.loads(text)
             for it in rendered if isinstance(rendered, list) else [rendered]:
@@ -95,7 +98,8 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
         return JSONResponse({"error": {"message": why, "param": field}}, 400)
     except Untried:
         return JSONResponse({"error": {"message": "The grammar could not be tried."}}, 429)
-    return answer
+    body = clock.stamp(bytes(answer.body))
+    return Response(body, answer.status_code, media_type="application/json")
 
 
 def _query(scope: Scope, name: str) -> str:

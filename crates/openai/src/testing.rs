@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use baton_gateway::shell::WriteFence;
 use baton_gateway::shell::testing::LoneGateway;
 use baton_gateway::shell::{Dispatcher, GatewayShell};
 use baton_gateway::{ClientId, Cursor, Early, Error, Update};
@@ -12,6 +13,7 @@ use baton_protocol::{
     BodyDigest, Message, RequestName, Tenant, TextEncoder, TokenId, Tokenizer, Vocabulary,
 };
 use baton_runtime::{Driver, Secret, net};
+use baton_usage::Meter;
 use tokio::net::TcpStream;
 use tokio::task::yield_now;
 
@@ -84,19 +86,23 @@ pub(crate) fn api_of(driver: &Driver<GatewayShell>) -> Api {
 
 /// Makes up the tokens of one streamed chat, and counts the polls of the task that serves it.
 pub(crate) struct Feed {
-    gateway: LoneGateway,
+    pub(crate) gateway: LoneGateway,
     pub(crate) socket: Socket,
     polls: Arc<AtomicUsize>,
 }
 
 impl Feed {
     pub(crate) async fn start() -> (Self, Content) {
+        Self::metered(None, WriteFence::default()).await
+    }
+
+    pub(crate) async fn metered(meter: Option<Meter>, fence: WriteFence) -> (Self, Content) {
         let gateway = LoneGateway::start();
         let dispatcher = Dispatcher::for_threads(&gateway.driver, 1).remove(0);
         tokio::spawn(dispatcher.clone().run());
         let listener = net::listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (limits, socket) = (Limits::new(1 << 30), Socket::new(stream, Default::default()));
+        let (limits, socket) = (Limits::new(1 << 30), Socket::new(stream, fence));
         let connection =
             Connection::new(limits.clone(), socket.clone(), limits.reserve_file().await);
 
@@ -105,7 +111,8 @@ impl Feed {
         let envelope = Envelope::new(RequestName::of("id"), 0, Framing::IdFields, Usage::Omitted);
         let renderer = Renderer::new(Arc::new(model()), DIALECTS[0], envelope, None);
         let serving = connection.serve(id.tenant).unwrap();
-        let answer = Answer::new((subscription, renderer), Vec::new(), serving);
+        let answer =
+            Answer::new((subscription, renderer), Vec::new(), serving).with_meter(meter, &socket);
         gateway.tell(ClientId(0), Update::Start(Cursor::start(id.key, BodyDigest([2; 16]))));
         (Self { gateway, socket, polls: Arc::default() }, Content::stream(answer, None))
     }

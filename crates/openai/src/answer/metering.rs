@@ -1,63 +1,144 @@
 //! Tells the usage log how far an answer has been written.
 //!
-//! A token counts once its text has been handed to the connection. One that has no text of its own,
-//! or whose text has to wait, counts with the next piece that is written.
+//! A token counts once its text has been handed to the connection, and that has written to its socket. One
+//! that has no text of its own, or whose text has to wait, counts with the next piece. A whole answer
+//! counts with its last piece, since a client can use no less.
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use baton_gateway::Cursor;
 use baton_gateway::shell::Unread;
+use baton_gateway::{Code, Cursor, Error};
+use baton_runtime::Mutex;
 use baton_usage::Meter;
 
 use super::{Answer, Renderer};
+use crate::dialect::Framing;
+use crate::socket::Socket;
+
+pub(super) struct Metering {
+    /// Its last line waits for its receipts.
+    meter: Arc<Mutex<Meter>>,
+    socket: Socket,
+}
+
+/// What is to be counted if the socket takes another write.
+pub(crate) struct Receipt {
+    meter: Arc<Mutex<Meter>>,
+    choice: usize,
+    place: u32,
+    is_last: bool,
+}
+
+impl Receipt {
+    pub(crate) fn confirm(self) {
+        let mut meter = self.meter.lock();
+        meter.advance(self.choice, self.place);
+        if self.is_last {
+            meter.set_outcome("ok");
+        }
+    }
+
+    /// The gateway may write no more.
+    pub(crate) fn void(self) {
+        self.meter.lock().set_outcome(Code::Unavailable.as_str());
+    }
+}
+
+impl Metering {
+    pub(super) fn prefetch(&self) {
+        baton_runtime::prefetch(&*self.meter);
+    }
+
+    #[inline]
+    fn count(&self, renderer: &Renderer, is_last: bool) {
+        if let Some(cursor) = renderer.cursor.as_ref().filter(|_| !renderer.has_failed()) {
+            let choice = renderer.parsing.as_ref().map_or(0, |it| it.choice());
+            let meter = self.meter.clone();
+            if choice == 0 {
+                meter.lock().set_origin(cursor.origin());
+            }
+            self.socket.after_next_write(Receipt { meter, choice, place: cursor.place(), is_last });
+        }
+    }
+}
 
 impl Answer {
-    pub(crate) fn with_meter(self, meter: Option<Meter>) -> Self {
-        Self { meter, ..self }
+    pub(crate) fn with_meter(self, meter: Option<Meter>, socket: &Socket) -> Self {
+        let metering =
+            |meter| Metering { meter: Arc::new(Mutex::new(meter)), socket: socket.clone() };
+        Self { meter: meter.map(metering), ..self }
     }
 
     /// Names the answer by its first choice, which is in front until something has been rendered.
-    pub(super) fn meter_origin(&mut self, context: &Context<'_>) {
+    /// Pending while another choice could be written before it has a name.
+    pub(super) fn meter_origin(&mut self, context: &Context<'_>) -> Poll<()> {
+        let (Some(Metering { meter, .. }), Some(_)) = (&self.meter, &self.others) else {
+            return Poll::Ready(());
+        };
         let origin = |unread: &Unread| unread.start.as_deref().map(Cursor::origin);
-        if let Some(meter) = &mut self.meter
-            && let Poll::Ready(origin) = self.subscription.poll_permit(context, origin)
-        {
-            meter.set_origin(origin);
-        }
+        self.subscription.poll_permit(context, origin).map(|it| meter.lock().set_origin(it))
     }
 
     /// Counts what a choice has just written.
     #[inline]
-    pub(super) fn meter_write(&mut self, has_written: bool) {
-        if let Some(meter) = self.meter.as_mut().filter(|_| has_written) {
-            self.renderer.report_to(meter);
-        }
-        if self.has_ended() {
-            self.meter_all_choices();
+    pub(super) fn meter_write(&self, has_written: bool) {
+        let Some(meter) = &self.meter else { return };
+        if !self.has_ended() {
+            if has_written && self.renderer.envelope.framing != Framing::Whole {
+                meter.count(&self.renderer, false);
+            }
+        } else if let Some(Err(error)) = self.renderer.end.as_deref() {
+            self.meter_failure(error);
+        } else {
+            self.choices().for_each(|(_, renderer)| meter.count(renderer, true));
         }
     }
 
-    /// Counts all that has been rendered, unless the answer has failed, and notes how it has ended.
-    #[cold]
-    pub(super) fn meter_all_choices(&mut self) {
-        let Some(mut meter) = self.meter.take() else { return };
-        if let Some(Err(error)) = self.renderer.end.as_deref() {
-            meter.set_outcome(error.code.as_str());
-        } else {
-            self.choices().for_each(|(_, renderer)| renderer.report_to(&mut meter));
-            if self.has_ended() {
-                meter.set_outcome("ok");
-            }
-        }
-        self.meter = Some(meter);
+    pub(super) fn meter_failure(&self, error: &Error) {
+        self.meter.iter().for_each(|it| it.meter.lock().set_outcome(error.code.as_str()));
     }
 }
 
-impl Renderer {
-    #[inline]
-    fn report_to(&self, meter: &mut Meter) {
-        if let Some(cursor) = self.cursor.as_ref().filter(|_| !self.has_failed()) {
-            meter.advance(self.parsing.as_ref().map_or(0, |it| it.choice()), cursor.place());
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::time::Duration;
+
+    use baton_gateway::shell::WriteFence;
+    use baton_gateway::{ClientId, Update};
+    use baton_protocol::TokenId;
+    use baton_usage::{Request, UsageLog};
+    use smallvec::smallvec;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::testing::Feed;
+
+    #[tokio::test]
+    async fn a_token_that_is_rendered_as_the_lease_runs_out_is_not_billed() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = UsageLog::open(file.path(), "gateway", "process", 100).unwrap();
+        let request = Request {
+            tenant: "ada".into(),
+            model: "model".into(),
+            id: "id".into(),
+            prompt_tokens: 1,
+            skipped: smallvec![0],
+        };
+        let fence = WriteFence::default();
+        let (mut feed, mut content) =
+            Feed::metered(Some(Meter::new(&log, request)), fence.clone()).await;
+        feed.gateway.tell(ClientId(0), Update::Tokens(smallvec![TokenId(0)]));
+        let mut event = Vec::new();
+        while event.is_empty() {
+            poll_fn(|context| content.poll_ready(context)).await;
+            content.next_piece(usize::MAX, &mut event);
         }
+
+        fence.close_at(Duration::ZERO);
+        assert!(feed.socket.write_all(&event).await.is_err());
+        drop((feed, content));
+        assert_eq!((log.lines_waiting(), std::fs::read(&file).unwrap()), (0, Vec::new()));
     }
 }

@@ -38,15 +38,23 @@ impl Api {
         let mut head =
             head.inspect_err(|error| self.gateway.count_failures(None, [(id, None, error)]))?;
         let name = self.keys.name_of(head.tenant);
-        match self.open(id, name.clone(), &mut head, body, connection).await {
-            Ok(opened) => match Self::begin(opened, head.tenant, connection).await {
-                Err(error) => Err(self.unless_cancelled(error, id, &head, body).await),
-                begun => begun,
-            },
-            Err(error) => {
-                let error = self.unless_cancelled(error, id, &head, body).await;
-                self.gateway.count_failures(head.model, [(id, name, &error)]);
-                Err(error)
+        loop {
+            let opened = match self.open(id, name.clone(), &mut head, body, connection).await {
+                Ok(opened) => opened,
+                Err(error) => {
+                    let error = self.unless_cancelled(error, id, &head, body).await;
+                    self.gateway.count_failures(head.model, [(id, name, &error)]);
+                    return Err(error);
+                }
+            };
+            match Self::begin(opened, head.tenant, connection).await {
+                Err(Error { render_at: time @ Some(_), .. })
+                    if time != head.render_at && head.kept_body.is_some() =>
+                {
+                    head.render_at = time
+                }
+                Err(error) => return Err(self.unless_cancelled(error, id, &head, body).await),
+                begun => return begun,
             }
         }
     }
@@ -178,7 +186,7 @@ impl Api {
             ask.constraint.into_iter().for_each(|it| renderer.constrain(it));
             Answer::new((subscribe(chat), renderer), Vec::new(), serving)
         };
-        Ok((Box::new(answer.with_meter(meter)), framing, held))
+        Ok((Box::new(answer.with_meter(meter, &connection.socket)), framing, held))
     }
 
     /// Makes a request and a renderer for each choice of an answer that is parsed.

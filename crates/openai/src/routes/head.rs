@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use baton_gateway::shell::traces::Parent;
 use baton_gateway::{Error, Terms};
-use baton_protocol::Tenant;
+use baton_protocol::{LocalTime, Tenant};
 use http::Version;
 use http::request::Parts;
 use tokio::time::Instant;
 
+use crate::body::Buffer;
 use crate::dialect::{Dialect, Framing, Places};
 use crate::headers;
+use crate::limits::Lease;
 use crate::parse_queue::{Party, WaitLimit};
 
 /// The headers of a request for text.
@@ -34,6 +36,10 @@ pub(super) struct Generate {
     pub(super) is_multiplexed: bool,
     /// Its tenant had too many requests waiting, so its body is not to be read.
     pub(super) is_refused: bool,
+    /// A body whose template has read the clock, and which may have an answer already.
+    pub(super) kept_body: Option<(Arc<Buffer>, Lease)>,
+    /// When that answer's prompt was rendered, once this one is known to differ.
+    pub(super) render_at: Option<LocalTime>,
 }
 
 impl Generate {
@@ -75,6 +81,8 @@ impl Generate {
             stream_framing: if accepts_events { Framing::IdLines } else { Framing::IdFields },
             is_multiplexed: head.version == Version::HTTP_2,
             is_refused: false,
+            kept_body: None,
+            render_at: None,
         }))
     }
 }

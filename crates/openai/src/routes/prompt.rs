@@ -63,8 +63,14 @@ impl Api {
         let Generate { tenant, has_new_id, .. } = *head;
         let is_read = Notify::new();
         let parse = async {
-            let read = self.read_body(head, body, connection).await;
-            head.read_at = Instant::now();
+            let read = match head.kept_body.take() {
+                Some(kept) => Ok(kept),
+                None => {
+                    let read = self.read_body(head, body, connection).await;
+                    head.read_at = Instant::now();
+                    read
+                }
+            };
             is_read.notify_one();
             let (bytes, lease) = self.wait_for_permit(head, read).await?;
             let parsed = self.parse(head, id.key, bytes, lease).await?;
@@ -176,7 +182,7 @@ impl Api {
         &self,
         model: Arc<Model>,
         vllm: Arc<Vllm>,
-        head: &Generate,
+        head: &mut Generate,
         key: RequestKey,
         bytes: Arc<Buffer>,
         mut lease: Lease,
@@ -197,18 +203,21 @@ impl Api {
             self.parsers.run(tenant, head.wait_limit(), length, draft).await?;
 
         let mut draft = draft?;
+        draft.render_at = head.render_at;
         let rendered = vllm.render(tenant, head.wait_limit(), body, &mut draft).await?;
         let parse = move || {
-            let _lease = lease;
-            let (mut ask, tokens, plan) =
+            let (mut ask, (tokens, time), plan) =
                 vllm.ask(&model, dialect, &mended(&bytes), draft, &rendered)?;
             // An answer with state may have to be drawn again.
             let is_seeded = !has_new_id || ask.sampling.recovery == Recovery::Replay;
             ask.sampling.seed = is_seeded.then_some(u128::from_le_bytes(key.0) as u64);
-            let prompt = Prompt::new(tenant, &ask.cache_salt, tokens);
-            Ok(Parsed { plan, ..Parsed::new(model, ask, prompt, body) })
+            let prompt = Prompt::new(tenant, &ask.cache_salt, tokens).with_time(time);
+            let kept = (time.is_some() && !has_new_id).then_some((bytes, lease));
+            Ok::<_, Error>((Parsed { plan, ..Parsed::new(model, ask, prompt, body) }, kept))
         };
-        self.parsers.run(tenant, head.wait_limit(), length, parse).await?
+        let (parsed, kept) = self.parsers.run(tenant, head.wait_limit(), length, parse).await??;
+        head.kept_body = kept;
+        Ok(parsed)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a renderer answers: a request's token ids and its sampling parameters.
 
 use baton_gateway::Error;
-use baton_protocol::TokenId;
+use baton_protocol::{LocalTime, TokenId};
 use baton_runtime::FRAME_BYTES_MAX;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ pub(super) struct Rendered<'a> {
     pub(super) token_ids: Vec<TokenId>,
     #[serde(skip_serializing)]
     pub(super) features: Option<IgnoredAny>,
+    /// Added by `baton_kv`, if the template has read the clock.
+    #[serde(skip_serializing)]
+    pub(super) rendered_at: Option<LocalTime>,
     #[serde(borrow)]
     pub(super) sampling_params: &'a RawValue,
     pub(super) reasoning_ended: Option<bool>,

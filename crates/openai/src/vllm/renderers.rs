@@ -116,7 +116,8 @@ impl Renderers {
             }
             let query = on_behalf_of(tenant, &draft.cache_salt);
             let step = if draft.rendered_as == TOKENIZE { "" } else { "/render" };
-            let path = format!("{}{step}?{query}", draft.rendered_as);
+            let time = draft.render_at.map(|it| format!("&time={}", it.0)).unwrap_or_default();
+            let path = format!("{}{step}?{query}{time}", draft.rendered_as);
             let request = Bytes::from(std::mem::take(&mut draft.request));
             self.post(&path, |context_tokens| draft.fitted(&request, context_tokens)).await
         };
