@@ -41,13 +41,15 @@ impl Gateway {
         }
     }
 
-    /// Whether a client has had some of that answer. A resume that lies about it is sent nothing.
+    /// Whether a client has had some of that answer, or a whole one is under way. A resume that lies
+    /// about it is sent nothing.
     fn has_begun(&self, chat: &Chat) -> bool {
         let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
         let ended = self.retry_cache.get(chat.key);
         chat.resume_after.is_some_and(|it| it.tokens > 0)
             || chat.terms.is_part_of_resume
             || open.is_some_and(|it| it.counted_tokens() > 0)
+            || (chat.terms.is_whole && open.is_some_and(|it| !it.log().tokens.is_empty()))
             || ended.is_some_and(|it| it.body == chat.body && it.counted_tokens > 0)
     }
 

@@ -5,6 +5,8 @@
 //! | the limit | New requests are refused |
 //! | [`PAUSE_PERCENT`] of it | Running streams are paused, until it has [`CONTINUE_PERCENT`] |
 //! | [`RESUME_PERCENT_MAX`] | A resume no longer gets the one token that it needs to start |
+//!
+//! A whole answer is only set aside while it is made. It is sent, and counts, once all of it fits.
 
 use std::time::Duration;
 
@@ -91,7 +93,7 @@ impl Balance {
         counted: u32,
     ) -> Result<(), Wait> {
         let needed = if counted == 0 { claim.first_tokens() } else { 1 };
-        if self.ledger.promised.contains(claim.key) {
+        if claim.is_whole || self.ledger.promised.contains(claim.key) {
             Ok(())
         } else if self.taken().saturating_add(needed) > claim.percent(RESUME_PERCENT_MAX) {
             Err(Wait::ForRoom)
@@ -104,7 +106,7 @@ impl Balance {
 
     /// Counts as many of the delivery's tokens as may be sent now.
     pub(super) fn spend(&mut self, now: Duration, claim: &Claim, delivery: Delivery) -> Grant {
-        let Delivery { counted, ready, starts_reader } = delivery;
+        let Delivery { counted, ready, starts_reader, .. } = delivery;
         let pause_at = if self.is_paused { CONTINUE_PERCENT } else { PAUSE_PERCENT };
         self.is_paused = self.taken() >= claim.percent(pause_at);
         let room = if self.is_paused { 0 } else { claim.percent(PAUSE_PERCENT) - self.taken() };
@@ -125,6 +127,36 @@ impl Balance {
             self.ledger.wanted.set(claim.key, expected.min(WANTED_TOKENS_MAX).max(ready).into());
         }
         Grant { tokens: tokens as u32, is_paused }
+    }
+
+    /// Counts all of a whole answer, or nothing yet. Its room is promised before it is used, so that
+    /// of two gateways that want the same room, the second sees the first.
+    pub(super) fn spend_whole(
+        &mut self,
+        now: Duration,
+        claim: &Claim,
+        delivery: Delivery,
+    ) -> Grant {
+        let (Delivery { counted, ready, is_last, .. }, key) = (delivery, claim.key);
+        let wait = |is_paused| Grant { tokens: 0, is_paused };
+        if ready == 0 {
+            return wait(false);
+        }
+        let needed = u64::from(ready) + if counted == 0 { claim.first_tokens() - 1 } else { 0 };
+        let (promised, wanted) = (self.ledger.promised.remove(key), self.ledger.wanted.remove(key));
+        let fits = self.taken() <= claim.percent(PAUSE_PERCENT).saturating_sub(needed);
+        if !(is_last && fits) {
+            self.ledger.wanted.set(key, needed);
+            self.unreported_promises += needed.saturating_sub(promised + wanted);
+            return wait(is_last);
+        }
+        self.unreported += needed.saturating_sub(promised);
+        if self.credit(now, claim) == 0 {
+            self.ledger.promised.set(key, needed);
+            return wait(false);
+        }
+        self.ledger.add_used(now, needed);
+        Grant { tokens: ready, is_paused: false }
     }
 
     pub(super) fn has_much_to_report(&self, claim: &Claim) -> bool {

@@ -26,6 +26,7 @@ use baton_protocol::table::{Call, LeaseId};
 use baton_protocol::{Forecast, RequestKey, Tenant};
 
 use self::account::Account;
+use self::balance::Balance;
 use self::replicas::Replicas;
 use crate::{Chat, ClientId, Code, Error};
 
@@ -43,6 +44,7 @@ pub(crate) struct Claim {
     /// It is a later choice of its request, and the first pays for the prompt.
     pub(crate) shares_prompt: bool,
     pub(crate) max_tokens: u32,
+    pub(crate) is_whole: bool,
 }
 
 impl Claim {
@@ -55,6 +57,7 @@ impl Claim {
             prompt_tokens: chat.prompt.tokens().len() as u32,
             shares_prompt: chat.sampling.choice.is_some(),
             max_tokens: chat.max_tokens,
+            is_whole: chat.terms.is_whole,
         })
     }
 
@@ -78,6 +81,8 @@ pub(crate) struct Delivery {
     pub(crate) ready: u32,
     /// A client is waiting for its first token, which is never held back.
     pub(crate) starts_reader: bool,
+    /// The answer ends with these.
+    pub(crate) is_last: bool,
 }
 
 pub(crate) struct Grant {
@@ -164,7 +169,8 @@ impl Quotas {
     /// Counts as many of the delivery's tokens as may be sent now.
     pub(crate) fn spend(&mut self, now: Duration, claim: &Claim, delivery: Delivery) -> Grant {
         let balance = &mut self.account(now, claim.tenant).balance;
-        let grant = balance.spend(now, claim, delivery);
+        let spend = if claim.is_whole { Balance::spend_whole } else { Balance::spend };
+        let grant = spend(balance, now, claim, delivery);
         if balance.has_much_to_report(claim) {
             self.report(now, claim.tenant);
         }

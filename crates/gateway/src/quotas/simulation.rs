@@ -81,6 +81,7 @@ fn claim_of(client: ClientId, request: Request) -> Claim {
         prompt_tokens: request.prompt_tokens,
         shares_prompt: false,
         max_tokens: request.max_tokens,
+        is_whole: false,
     }
 }
 
@@ -210,7 +211,8 @@ impl Fleet {
             {
                 return false;
             }
-            let delivery = Delivery { counted: sent, ready: 1, starts_reader: is_starting };
+            let delivery =
+                Delivery { counted: sent, ready: 1, starts_reader: is_starting, is_last: false };
             let grant = quotas.spend(now, claim, delivery);
             if grant.tokens > 0 {
                 let prompt = if sent == 0 { claim.prompt_tokens } else { 0 };

@@ -50,6 +50,7 @@ impl Request {
             counted: meter.counted,
             ready: (made.min(length) as u32).saturating_sub(meter.counted),
             starts_reader: meter.has_new_reader,
+            is_last: answer.log.finish.is_some() && length > made,
         };
         let grant = context.quotas.spend(context.now, claim, delivery);
         meter.counted += grant.tokens;

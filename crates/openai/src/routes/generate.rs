@@ -142,7 +142,7 @@ impl Api {
         let mut chat = Chat {
             model: model.name.clone(),
             tenant,
-            terms: Terms { class, ..head.terms },
+            terms: Terms { class, is_whole: !ask.stream, ..head.terms },
             key,
             has_new_id: head.has_new_id,
             made_up,

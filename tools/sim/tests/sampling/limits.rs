@@ -104,3 +104,33 @@ fn an_answer_that_is_paused_on_a_draining_worker_goes_on() {
     fleet.add("d1");
     fleet.read_all(client).answer();
 }
+
+fn whole(number: usize) -> Chat {
+    let mut chat = limited(chat_of(&number.to_string(), HARMLESS));
+    (chat.terms.is_whole, chat.max_tokens) = (true, 300);
+    chat
+}
+
+#[test]
+fn whole_answers_count_when_they_are_sent() {
+    let mut fleet = Fleet::new(&PAIR);
+    let clients = Vec::from_iter((0..8).map(|it| fleet.ask(["g0", "g1"][it % 2], &whole(it))));
+    let mut sent_by_second = vec![0; 59];
+    for _ in 0..200 {
+        fleet.run(SECOND);
+        let sent = clients.iter().filter(|it| fleet.clients[it].ending == Some(Ok(()))).count();
+        sent_by_second.push(300 * sent);
+    }
+    assert_eq!(sent_by_second.last(), Some(&2400));
+    assert!(sent_by_second.windows(60).all(|it| it[59] - it[0] < LIMIT * 6 / 5));
+}
+
+#[test]
+fn whole_answers_that_are_never_sent_count_for_nothing() {
+    let mut fleet = Fleet::new(&LONE);
+    for number in 0..10 {
+        let client = fleet.ask("g0", &whole(number));
+        fleet.run(250 * STEP);
+        assert_eq!(fleet.hang_up_after(client, 0).ending, None);
+    }
+}
