@@ -337,3 +337,15 @@ fn a_limit_on_the_size_of_files_cuts_no_stream_and_loses_no_line() {
     logs.wait_for_ends(1);
     assert_eq!(logs.total()["answer_tokens"], 20);
 }
+
+#[test]
+fn sigquit_to_baton_up_ends_each_open_connection_in_the_log() {
+    let logs = Logs::new();
+    let fleet = start(&format!("--decode 1 {}", logs.flag()));
+    let mut reply = gateway(&fleet, 0).open(&Chat::new(1, ENDLESS));
+    let start = reply.read_events(3);
+    signal(fleet.processes().unwrap()[0].pid, Signal::QUIT).unwrap();
+    let read = tokens(&start) + tokens(&reply.answer());
+    logs.wait_for_ends(1);
+    assert_eq!(logs.total()["answer_tokens"], read);
+}
