@@ -27,6 +27,8 @@ struct KeyFile {
     /// From the hash of a key, so that a lookup's timing says nothing about the keys.
     keys: HashMap<Tenant, (Tenant, Class)>,
     tenants: HashMap<Tenant, Listed>,
+    /// Those of the file before. A request whose key has just been looked up must still be billed by name.
+    former_tenants: HashMap<Tenant, Listed>,
 }
 
 struct Listed {
@@ -67,7 +69,9 @@ impl ApiKeys {
 
     /// For logs and metrics. Without a file a tenant's only name is its key, which is never shown.
     pub(crate) fn name_of(&self, tenant: Tenant) -> Option<Arc<str>> {
-        self.file.lock().as_ref()?.tenants.get(&tenant).map(|it| it.name.clone())
+        let file = self.file.lock();
+        let KeyFile { tenants, former_tenants, .. } = file.as_ref()?;
+        tenants.get(&tenant).or_else(|| former_tenants.get(&tenant)).map(|it| it.name.clone())
     }
 
     /// From now on only these are valid: one `TENANT KEY` a line, with its settings. An error changes
@@ -91,7 +95,11 @@ impl ApiKeys {
             }
         }
         // The old keys are freed without the lock, which every request needs.
-        let _old = self.file.lock().replace(file);
+        let _old = {
+            let mut current = self.file.lock();
+            current.iter_mut().for_each(|it| file.former_tenants = std::mem::take(&mut it.tenants));
+            current.replace(file)
+        };
         Ok(())
     }
 }
@@ -138,6 +146,12 @@ mod tests {
         let keys = ApiKeys::none(Secret::new("secret"));
         texts.iter().for_each(|text| _ = keys.replace(text));
         keys
+    }
+
+    #[test]
+    fn a_tenant_that_is_removed_just_after_its_key_was_looked_up_keeps_its_name() {
+        let keys = keys_after(&["ada sk-1\n", "bob sk-2\n"]);
+        assert_eq!(keys.name_of(tenant_named(&keys.secret, b"ada")).as_deref(), Some("ada"));
     }
 
     fn terms(keys: &ApiKeys, key: &str) -> Option<(Class, u16, Option<u64>)> {
