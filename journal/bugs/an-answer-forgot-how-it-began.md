@@ -16,10 +16,12 @@
 
 Renewing the ID at each refusal was not enough, since a silent or lost table renews nothing. Billing each token in its connection's class would have changed the sums of earlier logs. The id's old check is no signature: its hash can be inverted.
 
-**The test.** `a_forgotten_id_gets_a_new_name_though_its_gateway_still_has_the_log`, `a_resume_keeps_its_answers_name_and_class_however_late_it_comes`, `a_beginning_cannot_be_edited_or_moved_to_another_request`, and `an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version`, which had been expected to fail.
+**The test.** `a_forgotten_id_gets_a_new_name_though_its_gateway_still_has_the_log`, `a_resume_keeps_its_answers_name_and_class_however_late_it_comes` and `a_beginning_cannot_be_edited_or_moved_to_another_request`.
 
 **The cost.** About 35 bytes in each event, and three keyed hashes for a request. An id that 0e5492c2 made without the table has no signature, so that answer gets a new name if its log is lost too. An id that was made without the table has no class.
 
 **A wrong step.** The first version compared whole ids after it had taken the signed part out of one, and so refused every resume. The script for the double bill still passed, since a refused resume is not billed.
 
-**Not fixed.** A made-up ID that the table never heard of still cannot be retried from its start at another gateway. That retry has no event id, and the ID is made before its body is read. So nobody within reach can tell its body from another, or knows its sample.
+**Not fixed.** The fourth way still shows, and `an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version` is still expected to fail. A guess, not yet tried: the tag is looked up once, among the workers that the gateway has met, and one that has just restarted has met none.
+
+A made-up ID that the table never heard of still cannot be retried from its start at another gateway. That retry has no event id, and the ID is made before its body is read. So nobody within reach can tell its body from another, or knows its sample.
