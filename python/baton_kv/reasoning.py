@@ -13,6 +13,8 @@ from .hooks import find
 
 # The id of the token that ends the reasoning, or its tag if the vocabulary has no such token.
 END = "baton_reasoning_end"
+# The tokens that begin a call, and so the grammar, if one is the first of its answer.
+CALL_STARTS = "baton_call_starts"
 # The tag after which the turn may end, though its grammar has not begun. The gateway checks that call.
 CALL_END = "baton_call_end"
 
@@ -37,11 +39,15 @@ def begin_grammars_as_told() -> None:
             earlier = request.output_token_ids[max(written - len(tag.encode()), 0) : written]
             return str(manager.tokenizer.decode([*earlier, *spec_tokens[:count]]))
 
+        first, starts = list(spec_tokens[:1]), () if written else told.get(CALL_STARTS, ())
+        is_call = starts and manager.tokenizer.decode(first) in starts
+        if is_call and state.grammar.validate_tokens(first):
+            return ConstraintBounds(0, 1)
         end = told[END]
         for count, token in enumerate(spec_tokens, 1):
             if token == end or (isinstance(end, str) and end in last_text(end, count)):
                 return ConstraintBounds(count, count)
-        if tag := told.get(CALL_END):
+        if (tag := told.get(CALL_END)) and not follows_a_call(state.grammar):
             state.grammar.follows_a_call = last_text(tag, 0).rstrip().endswith(tag)
         return ConstraintBounds(len(spec_tokens) + 1, len(spec_tokens) + 1)
 
@@ -50,7 +56,7 @@ def begin_grammars_as_told() -> None:
 
 
 def follows_a_call(grammar: Any) -> bool:
-    """Whether the reasoning that this grammar waits for has just had a whole call."""
+    """Whether the reasoning that this grammar waits for has had a whole call."""
     return getattr(grammar, "follows_a_call", False)
 
 

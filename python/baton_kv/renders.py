@@ -89,9 +89,14 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 if outputs and (rival := next(filter(request.get, RIVALS), None)):
                     field = rival
                     raise Unfit("vLLM cannot obey both that and a grammar")
+                if outputs and outputs.get("grammar") and _forbids_every_call(request):
+                    raise Unfit("the `grammar` names none of them. Make one strict")
                 if outputs and (grammar := _grammar(outputs)) not in tried:
                     if grammar[0] == "json_schema" and request.get("tool_choice") == "required":
                         _check_nestable(grammar[1])
+                    if tried and grammar[0] == "structural_tag":
+                        outputs["structural_tag"] = _without_free_text(grammar[1])
+                        grammar, answer = _grammar(outputs), JSONResponse(rendered)
                     await trials.run_once(tenant, salt, grammar)
     except (Unfit, RecursionError) as error:
         why = f"`{field}` cannot be used: {error}." if field else "The body is nested too deeply."
@@ -148,6 +153,26 @@ def _grammar(outputs: dict[str, Any]) -> Grammar:
         case [(kind, text)]:
             return kind, text
     raise Unfit("it must have exactly one kind of constraint")
+
+
+def _forbids_every_call(request: dict[str, Any]) -> bool:
+    grammar = request.get("structured_outputs", {}).get("grammar")
+    names = [it["function"]["name"] for it in request.get("tools", [])]
+    may_call = grammar and names and request.get("tool_choice") != "none"
+    return bool(may_call) and not any(it in grammar for it in names)
+
+
+def _without_free_text(text: str) -> str:
+    """vLLM allows a client's format or else calls, and would allow any text after the first call."""
+    tag = json.loads(text)
+    match tag.get("format"):
+        case {"type": "or", "elements": [{"type": "triggered_tags"} as calls, _]}:
+            padding = {"type": "regex", "pattern": r"[ \n]{0,2}"}
+            parts = [{"type": "or", "elements": calls["tags"]}, padding]
+            one = {"type": "sequence", "elements": parts}
+            several = {"type": "plus", "content": one}
+            tag["format"]["elements"][0] = one if calls.get("stop_after_first") else several
+    return json.dumps(tag)
 
 
 def _check_nestable(schemas: str) -> None:

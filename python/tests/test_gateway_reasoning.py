@@ -208,6 +208,31 @@ def test_an_answer_is_content_whatever_bears_on_its_reasoning(fleet: Fleet, open
         assert echo(fleet, thought + "{}", body) == ("Hm" * bool(reasons and is_shown), "{}", 0)
 
 
+def test_a_call_that_begins_an_answer_is_held_to_its_grammar(fleet: Fleet) -> None:
+    assert echo(fleet, CALL + CALL, tools() | {"parallel_tool_calls": False}) == ("", "", 1)
+
+
+def test_a_word_after_a_forced_call_in_the_reasoning_loses_nothing(fleet: Fleet) -> None:
+    forced = tools() | {"tool_choice": "required"}
+    assert echo(fleet, f"<think>Hm{CALL}Done", forced) == ("Hm", "Done", 1)
+
+
+def test_hidden_reasoning_is_no_content_where_none_was_expected(fleet: Fleet) -> None:
+    assert echo(fleet, "<think>Hm</think>Hi", HIDDEN, begun="So") == ("", "Hi", 0)
+    body = plainly(chat(saying("<think>a b c d"), max_tokens=3)) | HIDDEN | UNTHINKING
+    assert not choice(fleet.gateways[0].api, "chat/completions", body)["message"]["content"]
+
+
+def test_json_does_not_start_again_after_a_continued_message(fleet: Fleet) -> None:
+    with pytest.raises(AssertionError, match="would start again"):
+        echo(fleet, "{}", JSON_OBJECT, begun="{")
+
+
+def test_tools_that_a_grammar_never_names_are_refused(fleet: Fleet) -> None:
+    with pytest.raises(AssertionError, match="names none of them"):
+        echo(fleet, CALL, tools(False) | {"structured_outputs": {"grammar": 'root ::= "yes"'}})
+
+
 def test_text_is_reasoning_only_if_a_tag_says_so(fleet: Fleet) -> None:
     assert echo(fleet, "Hi", HIDDEN) == ("", "Hi", 0)
     assert echo(fleet, "<think> is a tag", UNTHINKING) == ("", "<think> is a tag", 0)

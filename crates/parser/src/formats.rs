@@ -251,6 +251,11 @@ impl CallFormat {
         CALL_FORMATS.iter().find(|it| it.names.contains(&name))
     }
 
+    /// What an answer may begin with if its first words are a call.
+    pub fn first_tags(&self) -> impl Iterator<Item = &'static str> {
+        self.openers.iter().copied().map(crate::pattern::lead).filter(|it| it.starts_with('<'))
+    }
+
     /// What an answer ends with if its last words are a whole call.
     pub fn last_tag(&self) -> &'static str {
         self.section.as_ref().map_or(self.call_end, |it| it.end)

@@ -26,6 +26,8 @@ pub struct Setup {
     pub has_grammar: bool,
     /// That grammar allows either calls or content, so only the answer's start can open a call.
     pub is_exclusive: bool,
+    /// The client must not see it, so text that may be reasoning is no content if it is cut off.
+    pub is_reasoning_secret: bool,
     /// What its content must keep to, unless it has only calls.
     pub constraint: Option<Constraint>,
 }
@@ -53,6 +55,9 @@ pub enum BeginsIn {
 pub struct Parser {
     reasoning: Option<Reasoning>,
     has_grammar: bool,
+    is_reasoning_secret: bool,
+    /// Its first token opens a call, so the engine has begun its grammar there.
+    opens_with_call: bool,
     phase: Phase,
     body: Option<Body>,
     /// Text that may be markup, depending on what follows.
@@ -96,10 +101,14 @@ impl Setup {
 }
 
 impl Parser {
-    pub fn new(Setup { reasoning, tools, has_grammar, is_exclusive, constraint }: Setup) -> Self {
+    pub fn new(
+        Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint }: Setup,
+    ) -> Self {
         Self {
             reasoning,
             has_grammar,
+            is_reasoning_secret,
+            opens_with_call: false,
             phase: if reasoning.is_some() {
                 Phase::Start
             } else {
@@ -128,6 +137,8 @@ impl Parser {
     /// Adds what the next of the answer's text makes certain to `pieces`. After an error those are
     /// still right as far as they go, and the parser is of no more use.
     pub fn push(&mut self, text: &str, pieces: &mut Vec<Piece>) -> Result<(), Error> {
+        let is_opening = |body: &Body| body.format().first_tags().any(|it| it == text);
+        self.opens_with_call |= self.position == 0 && self.body.as_ref().is_some_and(is_opening);
         self.unread.push_str(text);
         self.position += text.len();
         self.keeping_content(pieces, |parser, pieces| parser.read(false, pieces))
@@ -165,7 +176,10 @@ impl Parser {
     pub fn finish(&mut self, end: End, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
         let has_call = self.body.as_ref().is_some_and(Body::has_call);
+        let is_unfinished =
+            self.has_grammar && self.body.is_some() && matches!(self.phase, Phase::Reasoning);
         match (&self.constraint, end) {
+            (None, End::Stop) if is_unfinished => Err(Error::new("it ends in its reasoning")),
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
             (Some((constraint, content)), End::Stop) => constraint.check(content),
             (Some((constraint, content)), End::StopString(_)) => constraint
@@ -201,7 +215,9 @@ impl Parser {
         let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body { .. });
         self.read(end != End::Length || !may_be_call, pieces)?;
         if let Phase::Draft(draft) = &mut self.phase {
-            if end == End::Length && draft.follows_reasoning {
+            let is_likely =
+                draft.follows_reasoning || (draft.tag_length > 0 && self.is_reasoning_secret);
+            if end == End::Length && is_likely {
                 self.end_reasoning(pieces);
             } else {
                 let draft = mem::take(draft);
@@ -231,9 +247,10 @@ impl Parser {
         self.rereading.push(start + read, draft.text.len() - read);
         self.push(&draft.text[read..], &mut found)?;
         self.read_end(end, &mut Pieces(&mut found))?;
-        // A model that wrote on after a call may still have been reasoning when it was stopped.
+        // A model that had begun to reason, or wrote on after a call, may still have been reasoning when it was stopped.
         let mut after_call = found.iter().skip_while(|it| **it != Piece::CallEnd);
-        if matches!(end, End::StopString(_)) && after_call.any(|it| matches!(it, Piece::Content(_)))
+        if matches!(end, End::StopString(_))
+            && after_call.any(|it| draft.follows_reasoning || matches!(it, Piece::Content(_)))
         {
             return Err(Error::new("`stop` has ended its reasoning, whose call may be a draft"));
         }
@@ -245,7 +262,8 @@ impl Parser {
     fn begin_body_with_no_tag(&mut self, may_have_tag: bool) {
         let is_awaited = self.reasoning.is_some_and(|it| it.begins_in != BeginsIn::Body);
         self.phase = Phase::Body { is_in_doubt: is_awaited && may_have_tag };
-        self.body.iter_mut().for_each(|body| body.has_grammar = !is_awaited);
+        let has_grammar = !is_awaited || (may_have_tag && self.opens_with_call);
+        self.body.iter_mut().for_each(|body| body.has_grammar = has_grammar);
     }
 
     fn is_in_call(&self) -> bool {

@@ -274,7 +274,7 @@ fn a_stop_string_does_not_make_a_call_of_a_draft() {
         (joined(&events, "tool_calls/0/function/arguments"), has_failed)
     };
     assert_eq!(arguments(format!("Hm{CALL}No. Stop")), (String::new(), true));
-    assert_eq!(arguments(format!("Hm{CALL}\nStop")), (ARGUMENTS.into(), false));
+    assert_eq!(arguments(format!("Hm{CALL}\nStop")), (String::new(), true));
     assert_eq!(arguments(format!("Hm{CALL}Done.")), (ARGUMENTS.into(), false));
 }
 

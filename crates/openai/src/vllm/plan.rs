@@ -148,6 +148,12 @@ impl Parsers {
             _ => None,
         };
         let is_exclusive = constraint.is_some();
+        let has_content = !demands.continued.is_empty()
+            && !REASONING_FORMATS.iter().any(|it| demands.continued.ends_with(it.end));
+        if has_content && reasoning.is_none() && matches!(constraint, Some(Constraint::Schema(_))) {
+            let why = "`messages` ends with text to be continued, and a JSON format would start again after it. Leave one of them out.";
+            return Err(Error::invalid(Some("messages"), why));
+        }
         if is_exclusive && demands.calls.is_some() && prompt.is_tagged != Some(true) {
             let why = "`tools` could never be called beside this format for the answer. Make one of them strict, or set `tool_choice` to none.";
             return Err(Error::invalid(Some("tools"), why));
@@ -169,7 +175,9 @@ impl Parsers {
         }
         let special_tokens = self.special_tokens.clone();
         let logprobs = logprobs.map(|it| WantedLogprobs { special_tokens, ..it });
-        let setup = Setup { reasoning, tools, has_grammar, is_exclusive, constraint };
+        let is_reasoning_secret = hides_reasoning;
+        let setup =
+            Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint };
         Ok(Plan { setup, marks, hides_reasoning, choices, logprobs })
     }
 
@@ -196,7 +204,7 @@ impl Parsers {
         // Such a grammar holds from the first token, and may spell out reasoning of its own.
         let may_spell_it = !may_reason && !is_off && demands.grammar == Some(Grammar::Markup);
         let begins_in = match (may_reason, is_open, has_grammar) {
-            _ if is_in_content => return Ok(None),
+            _ if is_in_content && has_grammar => return Ok(None),
             (true, true, _) => BeginsIn::OpenReasoning,
             (true, false, true) => BeginsIn::Reasoning,
             (true, false, false) => BeginsIn::Either,
@@ -258,9 +266,14 @@ impl Plan {
         // The parser finds only calls with tags in the reasoning.
         let last_tag = tools.as_ref().map(|it| it.format.last_tag());
         let call_end = last_tag.filter(|it| *has_grammar && it.starts_with('<'));
+        // A call that is the answer's first token is no draft, unless the prompt has opened the reasoning.
+        let may_call = tools
+            .iter()
+            .filter(|_| reasoning.is_some_and(|it| it.begins_in != BeginsIn::OpenReasoning));
+        let call_starts = Vec::from_iter(may_call.flat_map(|it| it.format.first_tags()));
         // vLLM's own parsers would not wait if the request had turned thinking off.
         Some(json!({"chat_template_kwargs": {
-            "baton_reasoning_end": end, "baton_call_end": call_end,
+            "baton_reasoning_end": end, "baton_call_starts": call_starts, "baton_call_end": call_end,
             "enable_thinking": true, "thinking": true,
         }}))
     }
@@ -407,7 +420,10 @@ mod tests {
             let (has_reasoned, is_tagged) =
                 (&mut Some(is_off), (has_tools || has_format).then_some(has_tools));
             let prompt = Prompt { tokens, has_reasoning_parser: true, has_reasoned, is_tagged };
-            let plan = parsers.plan(&Bytes, demands(body.clone()), prompt).unwrap();
+            let plan = parsers.plan(&Bytes, demands(body.clone()), prompt);
+            let would_restart = has_format && !begun.is_empty() && *has_reasoned == Some(true);
+            assert_eq!(plan.is_err(), would_restart, "{case} {body}");
+            let Ok(plan) = plan else { continue };
             let mut text = "{}".to_owned();
             if *has_reasoned == Some(false) {
                 let told = plan.grammar_start().unwrap();

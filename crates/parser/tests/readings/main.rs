@@ -468,7 +468,6 @@ fn long_runs_of_near_markup_are_read_once() {
     }
 }
 
-/// In each, a template writes two different answers as the same text.
 mod known_issues {
     use super::*;
 
@@ -477,6 +476,22 @@ mod known_issues {
     fn a_string_that_spells_another_allowed_type_stays_a_string() {
         let json = value(QWEN, &json!({"type": ["string", "null"]}), &qwen("null"));
         assert_eq!(json, r#""null""#, "it changed its type");
+    }
+
+    #[test]
+    #[should_panic = "it came as content"]
+    fn a_whole_call_after_untagged_text_outlasts_the_answers_limit() {
+        let setup = reasoning(BeginsIn::Either, calling("hermes"));
+        let (pieces, _) = parse(setup, &format!("Sure.{} And", hermes("{}")), End::Length);
+        assert!(pieces.contains(&Piece::CallEnd), "it came as content");
+    }
+
+    #[test]
+    #[should_panic = "no grammar kept it"]
+    fn a_valid_format_passes_in_a_call_that_no_grammar_held() {
+        let tools = Some(tools("hermes", json!({"properties": {"x": {"format": "date"}}}), true));
+        let setup = reasoning(BeginsIn::Reasoning, Setup { tools, ..Setup::default() });
+        parse(setup, &format!("Hm{}", hermes(r#"{"x": "2024-01-02"}"#)), End::Stop).1.unwrap();
     }
 
     #[test]
