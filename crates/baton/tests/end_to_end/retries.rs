@@ -31,6 +31,20 @@ fn assert_resumes_anywhere(gateway: Gateway, chat: &Chat, answer: &Answer) {
     }
 }
 
+/// It takes so long to catch up that it has its status before its answer has a name.
+#[test]
+fn a_resume_that_is_generated_again_is_served_with_a_usage_log() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let fleet = start(&format!("--decode 1 --roles fixed --usage-log {}", log.path().display()));
+    let chat = Chat::new(1, 270);
+    let (event, length) =
+        gateway(&fleet, 0).ask(&chat).event_ids.iter().rev().nth(1).unwrap().clone();
+    ["decode-0", "gateway-0"].into_iter().for_each(|name| crash(&fleet, name));
+    wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
+    let resume = chat.header("last-event-id", &event);
+    assert_eq!(gateway(&fleet, 0).ask(&resume).text, chat.expected()[length..]);
+}
+
 #[test]
 fn a_retry_gets_the_same_answer_from_its_first_token() {
     let fleet = start(THREE_GATEWAYS);
