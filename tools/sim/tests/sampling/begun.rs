@@ -114,6 +114,22 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "it got another text")]
+    fn an_answer_outlives_an_outage_of_the_table_while_its_client_retries() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.sever("g1", TABLE);
+        for _ in 0..7 {
+            fleet.run(10 * SECOND);
+            fleet.rest("g1", &start).assert_failed_with("does not answer");
+        }
+        fleet.heal();
+        fleet.run(5 * SECOND);
+        let again = fleet.whole("g1", &chat()).answer();
+        assert!(again.starts_with(&start.tokens), "it got another text");
+    }
+
+    #[test]
     #[should_panic(expected = "cannot be found")]
     fn an_ended_answer_that_is_still_being_read_outlives_its_decode_and_then_its_gateway() {
         let mut fleet = Fleet::new(&PAIR);
