@@ -82,7 +82,7 @@ fn read_first(path: &Path, has_writer: HasWriter) -> Result<String, String> {
     }
 }
 
-/// Gives `apply` the file's text on SIGHUP, and whenever it has changed. If `apply` fails it must have
+/// Gives `apply` the file's text at once, on SIGHUP, and whenever it has changed. If `apply` fails it must have
 /// changed nothing, and its reason must not quote the text.
 ///
 /// That happens on a thread of its own: no cancel waits for a large file, and no revocation for other work.
@@ -105,7 +105,7 @@ pub fn follow_together<const FILES: usize>(
     };
     let follow = async move {
         let (mut followers, mut applied) = (files.map(Follower::new), Ok(()));
-        let (troubles, mut is_asked) = ([(); FILES].map(|()| Trouble::default()), false);
+        let (troubles, mut is_asked) = ([(); FILES].map(|()| Trouble::default()), true);
         loop {
             let polled = followers.each_mut().map(|it| it.poll(is_asked));
             if polled.contains(&Ok(true)) {
