@@ -32,7 +32,7 @@ class Excuses:
                     or grounds.UNREAD and c.paused and c.over > c.paused[0] + PATIENCE and self.judge.is_away(c.gateway, c.sent, c.end)
                     or grounds.LEASE_ENDS and self.table.may_have_lost_its_lease(c.gateway, min(c.over, c.life.end))
                     or grounds.CANNOT_MOVE and self.cannot_move(c)
-                    or grounds.ISOLATED and self.is_isolated(c)
+                    or grounds.ISOLATED and "cut off from the other zones" in c.message and self.is_isolated(c)
                     or grounds.VERSION_GONE and "model has changed" in c.message and self.judge.company.has_lost_its_version(c))
 
     def cannot_move(self, c: SimpleNamespace) -> bool:
@@ -64,27 +64,11 @@ class Excuses:
 
     # Known issues
 
-    def known_refusal(self, c: SimpleNamespace) -> Ground | bool:
-        return self.lost_with_its_zone(c) or c.status == 503 and not c.after and self.judge.is_unheard_of(c) and grounds.UNHEARD_OF_RETRY
-
-    def unheard_of_version(self, c: SimpleNamespace) -> Ground | bool:
-        return bool(c.after) and len(self.judge.answers[c.body]) > 1 and self.judge.is_unheard_of(c) and grounds.UNHEARD_OF_VERSION
-
     def admitted_as_the_table_is_lost(self, c: SimpleNamespace) -> Ground | bool:
         return any(f.start < c.over and c.sent < getattr(f, "began", f.start) + 0.01 for f in self.table.faults) and grounds.ADMITTED_AS_THE_TABLE_IS_LOST
 
     def refused_duplicate(self, twins: list[SimpleNamespace]) -> Ground | bool:
         return self.fleet.sampled and any(c.status == 503 and self.table.may_refuse(c) for c in twins) and grounds.REFUSED_DUPLICATE
-
-    def generated_again(self, c: SimpleNamespace, late: float) -> Ground | bool:
-        """May this resume's log be lost, and is it late by no more than it takes to make that again?"""
-        earlier = [o for o in self.judge.twins(c) if o.conn < c.conn and o.texts]
-        if self.fleet.sampled or not earlier or late > STEP * c.start / WIDTH:
-            return False
-        heard = earlier[-1].head if earlier[-1].paused else earlier[-1].texts[-1][0]
-        hit = {node for f in self.judge.near(heard, c.head, 0) for node in f.all}
-        is_lost = c.sent > heard + 29 or earlier[-1].gateway in hit and bool(hit & self.judge.workers)  # R6 lasts for 30 s.
-        return is_lost and grounds.GENERATED_AGAIN
 
     def read_on_in_a_lost_zone(self, c: SimpleNamespace, loss: SimpleNamespace, late: float) -> Ground | bool:
         """Is a resume late by no more than it takes to make those tokens again?"""

@@ -289,8 +289,7 @@ class Judge:
             not self.near(c.sent, c.over) or not any(f.all & self.gateways and f.kind != "unlist" for f in self.near(o.sent, c.over, 1)))
         rivals = [o for o in others if o.body != c.body and not was_refused(o)]
         is_right = c.code != "conflict" or c.is_foreign or (rivals and c.status != 200)
-        self.check("T3" if c.tenant == "eve" else "R5", is_right, c.over, lambda: f"{describe()}, after {'; '.join(map(self.name, others[:2]))}",
-                   lambda: self.excuses.unheard_of_version(c))
+        self.check("T3" if c.tenant == "eve" else "R5", is_right, c.over, lambda: f"{describe()}, after {'; '.join(map(self.name, others[:2]))}")
         self.check("M2", c.code != "integrity" or self.excuses.may_break_seals(c.over), c.over, describe)
         is_too_large = c.code == "too_large" and c.answer.prompt_tokens + c.answer.limit > 16 * (self.fleet.pages - 1)
         self.check("A6", is_too_large or c.code in (None, "cancelled", "timeout", "superseded", "conflict", "integrity", *REFUSALS), c.over, describe)
@@ -319,7 +318,7 @@ class Judge:
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
                 self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
-                           lambda: self.excuses.known_refusal(c))
+                           lambda: self.excuses.lost_with_its_zone(c))
 
     def refused_in_time(self, c):
         issue = self.excuses.admitted_as_the_table_is_lost(c)
@@ -375,8 +374,7 @@ class Judge:
             self.in_time("P5", c.sent, limit, c.head or c.over, lambda: f"{self.name(c)} had no token or error for {(c.head or c.over) - c.sent:.3f} s")
             first = c.events[0][0] if c.events else c.over
             if c.status == 200 and not c.answer.stops:
-                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s",
-                             lambda: self.excuses.generated_again(c, first - limit))
+                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s")
 
     def pauses(self, c):
         if not c.is_stream or not c.texts or c.paused or c.answer.stops:

@@ -219,7 +219,7 @@ impl Scenario {
         let is_prompt = |it: Range<Duration>| {
             it.end.saturating_sub(it.start) <= time_max || self.was_decode_full(record, it, all)
         };
-        (until <= ended || self.may_end_so(record, &failed, &[], all, excuses))
+        (until <= ended || excuses.may_have_nothing_left(record, &failed))
             && excuses.calm_parts(record, connection, since..until).into_iter().all(is_prompt)
     }
 

@@ -145,6 +145,18 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "its token was late")]
+    fn a_resume_that_is_generated_again_has_a_token_within_five_seconds() {
+        let scenario = at_two_gateways(1000, ask(50, 2000));
+        let decode = scenario.decode(0);
+        let scenario = scenario.with(30_000..30_100, Harm::Kill(decode));
+        let records = scenario.with(30_000..NEVER, Harm::Kill(FIRST)).until(90_000);
+        let resume = records.0[0].connections.last().unwrap();
+        let wait = resume.first_token.unwrap() - resume.sent;
+        assert!(wait <= Duration::from_secs(5), "its token was late");
+    }
+
+    #[test]
     #[should_panic(expected = "Error(Unavailable)")]
     fn the_resume_of_a_paused_stream_waits_for_room_as_that_stream_did() {
         let scenario = at_two_gateways(1000, Ask { class: Class::Batch, ..ask(9000, 300) });

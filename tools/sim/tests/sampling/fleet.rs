@@ -535,7 +535,10 @@ impl Client {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
-            (Update::CatchingUp, _) => self.is_catching_up = true,
+            (Update::CatchingUp, _) => {
+                assert_eq!(self.chat.sampling.recovery, Recovery::Replay, "it is not drawn again");
+                self.is_catching_up = true;
+            }
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
             (Update::Tokens(tokens), Some(cursor)) => {
                 let wanted = logprobs_of(&tokens, self.chat.sampling.logprobs_per_token());
