@@ -133,7 +133,7 @@ class Bills:
             first, written = min(entries, key=lambda entry: entry.lines[0].at), sum(entry.answer_tokens for entry in entries)
             distinct = len({token for entry in entries for token in range(*entry.spans[0])})
             # A resume proves the tokens before it, though a kill has lost their line.
-            proven = max(entry.spans[0][1] for entry in entries) - distinct
+            proven = max(entry.spans[0][1] for entry in entries) - min(entry.spans[0][0] for entry in entries) - distinct
             wanted[first.tenant, first.model, first.kind].update(requests=1, prompt_tokens=first.prompt_tokens, answer_tokens=written + proven, replayed_tokens=written - distinct)
         whole, parts = defaultdict(Counter), defaultdict(Counter)
         for totals, rows in ((whole, bill.rows), (parts, itertools.chain(*bill.periods))):

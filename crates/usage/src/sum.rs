@@ -1,8 +1,8 @@
 //! The rule for summing a log.
 //!
 //! Each connection counts by its furthest line. An answer's prompt counts once, however many
-//! connections have read it. A place in an answer that has been written twice is a replay. One before
-//! a resume's start has been written, even if a kill has lost the line that said so.
+//! connections have read it. A place in an answer that has been written twice is a replay. One between
+//! two connections' spans has been written, even if a kill has lost the line that said so.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::SystemTime;
@@ -189,7 +189,8 @@ impl Total {
         for choice in 0..spans[0].len() {
             let mut spans = Vec::from_iter(spans.iter().filter_map(|it| it.get(choice)));
             spans.sort();
-            let mut reached = 0;
+            // What came before its first line may have been billed under another name.
+            let mut reached = spans.first().map_or(0, |&&[from, _]| from);
             for &[from, to] in spans {
                 self.answer_tokens += u64::from(to - from.min(reached));
                 self.replayed_tokens += u64::from(reached.clamp(from, to) - from);

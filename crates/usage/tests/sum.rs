@@ -90,6 +90,11 @@ fn a_resume_bills_the_tokens_before_it_whose_line_was_lost() {
 }
 
 #[test]
+fn a_resume_that_has_got_a_new_name_does_not_bill_the_earlier_tokens_again() {
+    assert_eq!(totals([resume(2, 200)], None, None), [[1, 1200, 512, 1, 0]]);
+}
+
+#[test]
 fn many_retries_of_one_answer_take_no_longer_to_sum_in_any_order() {
     const RETRIES: u32 = 100_000;
     let time = |lines: Vec<String>| {
