@@ -536,7 +536,11 @@ impl Client {
             (Update::Start(start), cursor) => *cursor = Some(start),
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
             (Update::CatchingUp, _) => {
-                assert_eq!(self.chat.sampling.recovery, Recovery::Replay, "it is not drawn again");
+                assert_eq!(
+                    self.chat.sampling.recovery,
+                    baton_protocol::Recovery::Replay,
+                    "it is not drawn again"
+                );
                 self.is_catching_up = true;
             }
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
