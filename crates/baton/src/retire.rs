@@ -1,5 +1,6 @@
 //! `baton retire`: an operator's word that a gateway is gone for good, which ends its lease early.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The gateway's --name. Switch it off first: one that is only cut off may still have streams.
+    /// The gateway's --name, or its address if several have that. Switch it off first: one that is
+    /// only cut off may still have streams.
     name: String,
 
     #[command(flatten)]
@@ -59,7 +61,8 @@ fn silent_leases<'a>(
     all: &'a [LeaseStatus],
     force: bool,
 ) -> Result<Vec<&'a LeaseStatus>> {
-    let named = Vec::from_iter(all.iter().filter(|it| &*it.lessee.name == name));
+    let is_named = |it: &&LeaseStatus| [&*it.lessee.name, &*it.lessee.address].contains(&name);
+    let named = Vec::from_iter(all.iter().filter(is_named));
     ensure!(
         force || !named.is_empty(),
         "no gateway called {name} has a lease: check the name, or it has left already"
@@ -69,6 +72,12 @@ fn silent_leases<'a>(
         named.is_empty() || !silent.is_empty(),
         "{name} answers the ID table, or did within {SILENT_AFTER:?}: stop it with SIGTERM, and it \
          retires by itself"
+    );
+    let addresses = BTreeSet::from_iter(silent.iter().map(|it| &*it.lessee.address));
+    ensure!(
+        addresses.len() <= 1,
+        "several silent gateways are called {name}, and one may only be cut off: give the address of \
+         the one that is switched off, from {addresses:?}"
     );
     ensure!(
         force || all.len() == named.len() || !all.iter().all(is_silent),
@@ -98,5 +107,29 @@ async fn check_address(
              another program"
         ),
         Presence::Paused | Presence::Absent => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::table::LeaseId;
+
+    use super::*;
+
+    #[test]
+    fn of_two_silent_namesakes_only_the_one_whose_address_is_given_is_retired() {
+        let leases = [("dead:1", 9), ("cut-off:1", 5), ("well:1", 0)].map(|(address, silence)| {
+            LeaseStatus {
+                lease: LeaseId::new(silence),
+                lessee: Lessee { name: "gateway".into(), address: address.into(), seat: None },
+                renewed_at: Duration::ZERO,
+                silent_for: Duration::from_secs(silence),
+                has_restored: true,
+                held: 0,
+            }
+        });
+        let refusal = silent_leases("gateway", &leases, false).unwrap_err().to_string();
+        assert!(refusal.contains("dead:1") && refusal.contains("cut-off:1"), "{refusal}");
+        assert_eq!(silent_leases("dead:1", &leases, false).unwrap(), [&leases[0]]);
     }
 }
