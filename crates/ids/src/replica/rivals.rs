@@ -11,6 +11,9 @@ use super::peers::Peers;
 /// than a link to a silent one lasts.
 const UNHEARD_MAX: Duration = Duration::from_secs(2);
 
+/// Such a replica may restart with the new list, so it still counts for this long after it has gone.
+const UNHEARD_LINGERS: Duration = Duration::from_secs(5);
+
 const OTHER_LENGTH: &str = "a replica in --ids has a list of another length, and may keep another \
     table: to change --ids, stop every replica, and then start them all with the new list";
 const OTHER_ORDINAL: &str = "it has no table, and a replica in --ids has another's place: give \
@@ -27,7 +30,7 @@ pub enum Found {
     Nobody,
     Replica,
     OtherOrdinal,
-    OtherLength,
+    OtherLength(usize),
 }
 
 pub(super) struct Rivals {
@@ -42,9 +45,11 @@ pub(super) struct Rivals {
 struct Place {
     found: Found,
     /// Silence does not take this back, since a replica that is cut off keeps its table.
-    has_other_length: bool,
+    other_length: Option<usize>,
     /// For how long it has answered, since its last hello.
     unheard_for: Duration,
+    /// For how much longer it is taken to have another address in this replica's place.
+    suspected_for: Duration,
     was_ever_heard: bool,
 }
 
@@ -60,8 +65,10 @@ impl Rivals {
     pub fn note(&mut self, ordinal: usize, found: Found) {
         let place = &mut self.places[ordinal];
         place.found = found;
-        if found != Found::Nobody {
-            place.has_other_length = found == Found::OtherLength;
+        match found {
+            Found::Nobody => {}
+            Found::OtherLength(length) => place.other_length = Some(length),
+            Found::Replica | Found::OtherOrdinal => place.other_length = None,
         }
     }
 
@@ -81,13 +88,15 @@ impl Rivals {
         self.keepers.retain(|(.., silence)| *silence <= UNHEARD_MAX);
         self.has_empty_majority = peers.has_empty_majority();
         for (ordinal, place) in self.places.iter_mut().enumerate() {
-            if peers.hears(ordinal) {
-                (place.unheard_for, place.was_ever_heard) = (Duration::ZERO, true);
-            } else if place.found == Found::Replica {
-                place.unheard_for += time;
-            } else if place.unheard_for < UNHEARD_MAX {
-                place.unheard_for = Duration::ZERO;
-            }
+            let is_heard = peers.hears(ordinal);
+            place.was_ever_heard |= is_heard;
+            let is_unheard = !is_heard && place.found == Found::Replica;
+            place.unheard_for = if is_unheard { place.unheard_for + time } else { Duration::ZERO };
+            place.suspected_for = match () {
+                () if is_heard => Duration::ZERO,
+                () if place.unheard_for >= UNHEARD_MAX => UNHEARD_LINGERS,
+                () => place.suspected_for.saturating_sub(time),
+            };
         }
     }
 
@@ -100,9 +109,9 @@ impl Rivals {
     /// What an operator must mend before a table can be founded.
     pub fn complaint(&self) -> Option<&'static str> {
         let of_places = self.places.iter().find_map(|place| match place.found {
-            _ if place.has_other_length => Some(OTHER_LENGTH),
+            _ if place.other_length.is_some() => Some(OTHER_LENGTH),
             Found::OtherOrdinal => Some(OTHER_ORDINAL),
-            _ => (place.unheard_for >= UNHEARD_MAX).then_some(OTHER_ADDRESS),
+            _ => (!place.suspected_for.is_zero()).then_some(OTHER_ADDRESS),
         });
         of_places.or((self.has_empty_majority && self.hears_a_table()).then_some(TWINS))
     }
@@ -118,9 +127,39 @@ impl Rivals {
         })
     }
 
-    /// For a founder: why its table must stand still, if one that was absent then has another list.
+    /// For a founder: why its table must stand still, if those that were absent then are a majority of
+    /// another list. A lone stray must stop no table.
     pub fn complaint_of_absentee(&self) -> Option<&'static str> {
-        let is_rival = |place: &Place| place.has_other_length && !place.was_ever_heard;
-        self.places.iter().any(is_rival).then_some(OTHER_LENGTH)
+        let absent = self.places.iter().filter(|place| !place.was_ever_heard);
+        let lengths = absent.filter_map(|place| place.other_length);
+        let is_majority =
+            |length| lengths.clone().filter(|&it| it == length).count() > usize::max(length / 2, 1);
+        lengths.clone().any(is_majority).then_some(OTHER_LENGTH)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stray_stops_no_table_and_a_majority_of_another_list_does() {
+        let mut rivals = Rivals::new(5);
+        rivals.note(1, Found::OtherLength(3));
+        assert_eq!(rivals.complaint_of_absentee(), None);
+        rivals.note(2, Found::OtherLength(3));
+        assert_eq!(rivals.complaint_of_absentee(), Some(OTHER_LENGTH));
+    }
+
+    #[test]
+    fn a_replica_that_never_called_back_forbids_no_table_once_it_is_dead() {
+        let (mut rivals, peers) = (Rivals::new(3), Peers::new(RaftId::new(1, 0), 3));
+        rivals.note(2, Found::Replica);
+        rivals.pass(UNHEARD_MAX, &peers);
+        rivals.note(2, Found::Nobody);
+        rivals.pass(UNHEARD_LINGERS / 2, &peers);
+        assert!(rivals.forbid_founding());
+        rivals.pass(UNHEARD_LINGERS / 2, &peers);
+        assert!(!rivals.forbid_founding());
     }
 }

@@ -83,7 +83,7 @@ fn found_by(error: &io::Error, replicas: usize) -> Found {
     let other = error.get_ref().and_then(|it| it.downcast_ref());
     match other.map(|&OtherReplica(identity)| (identity >> 8) as usize) {
         Some(length) if length == replicas => Found::OtherOrdinal,
-        Some(1..=REPLICAS_MAX) => Found::OtherLength,
+        Some(length @ 1..=REPLICAS_MAX) => Found::OtherLength(length),
         _ => Found::Nobody,
     }
 }
