@@ -117,7 +117,7 @@ impl Gateway {
                 Command::Close { key, was_admitted: true, late_by: None },
             ]
         };
-        let renewal = (self.next == 0).then_some(Command::Renew(0));
+        let renewal = (self.next == 0).then_some(Command::Renew(0, None));
         let commands = Vec::from_iter(renewal.into_iter().chain((0..requests).flat_map(request)));
         let batch = Batch { lease, acknowledged: self.acknowledged, first: self.next, commands };
         self.next += batch.commands.len() as u64;

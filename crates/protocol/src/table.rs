@@ -294,17 +294,20 @@ pub enum Command {
         #[n(2)]
         late_by: Option<Duration>,
     },
+    /// If it has a number, and no stream is left, the ID also stays barred until a renewal names that
+    /// number, or for a minute after the lease ends.
     #[n(3)]
-    Cancel(#[n(0)] Id),
+    Cancel(#[n(0)] Id, #[n(1)] Option<u64>),
     /// Tells the table of an ID that it has not seen: one that the lease made up, or one of a lost table's.
     #[n(4)]
     Report(#[n(0)] Box<Report>),
     /// Says that the table has all that there is to know of the lease's made-up ID with this number.
     #[n(5)]
     Announce(#[n(0)] u64),
-    /// Extends the lease, and announces every made-up ID below that number.
+    /// Extends the lease, and announces every made-up ID below that number. It names the cancels
+    /// whose answers have been written, or never will be.
     #[n(6)]
-    Renew(#[n(0)] u64),
+    Renew(#[n(0)] u64, #[n(1)] Option<Vec<u64>>),
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
     #[n(7)]
     Release(#[n(0)] LeaseId),

@@ -252,11 +252,6 @@ fn is_ready(replica: &Lone) -> bool {
 }
 
 #[track_caller]
-fn wait_for_complaint(replica: &Lone, words: &str) {
-    wait_until(words, || replica.status().unwrap().to_string().contains(words));
-}
-
-#[track_caller]
 fn assert_no_table_is_founded(replicas: &[&Lone]) {
     thread::sleep(Duration::from_secs(1));
     replicas.iter().for_each(|it| assert!(it.status().unwrap()["table"].is_null()));
@@ -270,7 +265,7 @@ fn replicas_with_a_longer_list_found_no_table_until_the_last_has_it() {
     let added = [3, 4].map(|ordinal| fleet.start(FIVE, ordinal));
     fleet.restart(FIVE, 0);
     assert_no_table_is_founded(&[&fleet.replicas[0], &added[0], &added[1]]);
-    wait_for_complaint(&fleet.replicas[0], "a list of another length");
+    fleet.replicas[0].assert_unready("a list of another length");
     (1..3).for_each(|ordinal| fleet.restart(FIVE, ordinal));
     fleet.replicas.extend(added);
     fleet.wait_until_ready();
@@ -285,7 +280,8 @@ fn a_table_that_was_founded_while_another_lists_was_silent_stops_once_that_answe
     wait_until("a second table", || added.iter().all(is_ready));
     fleet.replicas[1..].iter().for_each(|it| signal(it.pid, Signal::CONT).unwrap());
     for replica in added.iter().chain(&fleet.replicas[..1]) {
-        wait_for_complaint(replica, "a list of another length");
+        wait_until("it to notice", || !is_ready(replica));
+        replica.assert_unready("a list of another length");
         wait_until("it to have no leader", || {
             replica.status().unwrap()["table"]["leader"].is_null()
         });
@@ -297,7 +293,7 @@ fn replicas_at_new_addresses_found_no_table_beside_the_old_ones() {
     let (mut fleet, list) = (Move::begin(), [0, 3, 4]);
     let added = [1, 2].map(|ordinal| fleet.start(&list, ordinal));
     assert_no_table_is_founded(&added.each_ref());
-    added.iter().for_each(|it| wait_for_complaint(it, "another address in this place"));
+    added.iter().for_each(|it| it.assert_unready("another address in this place"));
     fleet.restart(&list, 0);
     assert_no_table_is_founded(&[&fleet.replicas[0], &added[0], &added[1]]);
 }
@@ -332,4 +328,18 @@ fn confirm_takes_its_settings_from_the_environment_but_never_the_operators_word(
     output(&mut confirm(""));
     wait_until("cancels", || table.status().confirms_no_cancel_for_ms == 0);
     assert!(table.status().refuses_ids_for_ms > 0);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "a second table")]
+    fn a_replica_with_a_shorter_list_founds_no_table_beside_those_that_it_has_dropped() {
+        let mut fleet = super::Move::begin();
+        fleet.restart(&[0], 0);
+        super::wait_until("a complaint", || {
+            let status = fleet.replicas[0].status().unwrap();
+            assert!(status["table"].is_null(), "a second table");
+            status.to_string().contains("a list of another length")
+        });
+    }
 }

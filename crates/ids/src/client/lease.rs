@@ -61,6 +61,11 @@ impl Lease {
         }
     }
 
+    /// Makes a renewal due, unless one is on its way.
+    pub(super) fn hurry(&mut self) {
+        self.renew_at = self.renew_at.map(|_| Duration::ZERO);
+    }
+
     /// Whether to renew now. If so, no other renewal is due until that one is acknowledged.
     pub(super) fn begin_renewal(&mut self, now: Duration) -> bool {
         self.renew_at.take_if(|at| *at <= now).is_some()

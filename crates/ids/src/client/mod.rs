@@ -9,10 +9,12 @@
 //! | [`hold`] | an ID for which the gateway has a connection |
 //! | [`recent`] | the IDs of the last minute, for a new table |
 //! | [`made_up`] | which of its own IDs the table knows of |
+//! | [`answers`] | the cancels whose answers are yet to be written |
 //! | [`waits`] | deadlines, and when to ask again |
 //!
 //! This file joins tables and keeps the lease. [`requests`] has what a gateway asks about an ID.
 
+mod answers;
 mod congestion;
 mod events;
 mod hold;
@@ -36,6 +38,7 @@ use baton_protocol::table::{
     TableId,
 };
 
+use self::answers::Answers;
 use self::events::Events;
 use self::hold::{Grant, Hold, Ownership};
 use self::lease::{Lease, Stage};
@@ -81,6 +84,7 @@ pub struct Client {
     backlog: VecDeque<RequestKey>,
     made_up: MadeUpIds,
     waits: Waits,
+    answers: Answers,
     lookups: Lookups,
     seen_at: Duration,
     ticked_at: Duration,
@@ -116,6 +120,7 @@ impl Client {
             backlog: VecDeque::new(),
             made_up: MadeUpIds::new(lease),
             waits: Waits::default(),
+            answers: Answers::default(),
             lookups: Lookups::default(),
             seen_at: Duration::ZERO,
             ticked_at: Duration::ZERO,
@@ -242,6 +247,11 @@ impl Client {
     }
 
     fn handle_outcome(&mut self, now: Duration, sent: Command, purpose: Purpose, outcome: Outcome) {
+        if let (&Command::Cancel(_, Some(number)), Outcome::Done | Outcome::Restricted) =
+            (&sent, &outcome)
+        {
+            self.answers.note_awaited(number);
+        }
         match (purpose, outcome) {
             (Purpose::Renewal(asked_at), Outcome::Renewed(renewal)) => {
                 self.handle_renewal(now, asked_at, *renewal);
@@ -287,6 +297,9 @@ impl Client {
         settled.for_each(|it| it.ownership = Ownership::Restored);
         for key in Vec::from_iter(self.holds.keys().copied()) {
             self.report_hold(now, key);
+        }
+        for (number, id) in Vec::from_iter(self.answers.awaited()) {
+            self.submit(now, Command::Cancel(id, Some(number)), Purpose::Nothing);
         }
         for (command, purpose) in last.into_iter().flat_map(Session::into_pending) {
             let is_wanted = match (&command, purpose) {
@@ -354,9 +367,13 @@ impl Client {
 impl Client {
     fn keep_lease(&mut self, now: Duration) {
         let has_restored = self.lease.restrictions.is_some() || self.backlog.is_empty();
+        if self.answers.has_reports() {
+            self.lease.hurry();
+        }
         if has_restored && self.lease.begin_renewal(now) {
             let announced_below = self.made_up.announce_the_old(now);
-            self.submit(now, Command::Renew(announced_below), Purpose::Renewal(now));
+            let renew = Command::Renew(announced_below, self.answers.take_reports());
+            self.submit(now, renew, Purpose::Renewal(now));
         }
         let has_told_all = self.backlog.is_empty() && self.waits.wake_at().is_none();
         if self.lease.stage == Stage::Leaving && has_told_all {

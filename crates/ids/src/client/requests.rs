@@ -216,7 +216,7 @@ impl Client {
             }
             Grant::Nothing | Grant::Upload | Grant::Body => {
                 if is_cancelled {
-                    self.submit(now, Command::Cancel(hold.id), Purpose::Nothing);
+                    self.submit(now, Command::Cancel(hold.id, None), Purpose::Nothing);
                 }
                 let was_admitted = hold.is_kept();
                 self.submit(
@@ -304,9 +304,11 @@ impl Client {
 /// Cancels and lookups.
 impl Client {
     /// Cancels a request, which may be running anywhere. [`Event::CancelDone`] follows within 150 ms.
+    /// If that is a success, the ID stays barred until the cancel is [answered](Self::answered).
     pub fn cancel(&mut self, now: Duration, cancel: CancelId, id: Id) {
         self.observe(now);
         self.cancel_here(now, id.key);
+        self.answers.begin(cancel.0, id);
         let mut wait = Wait::new(now, Question::Cancel(cancel, id));
         if self.lease.stage == Stage::Serving {
             let wait_id = self.waits.next_id();
@@ -316,6 +318,24 @@ impl Client {
             wait.error = Error::Stopping;
             self.give_up(now, wait);
         }
+    }
+
+    /// Notes that the cancel's answer has been written, or never will be. If it `was_late`, the ID's
+    /// minute begins again.
+    pub fn answered(&mut self, now: Duration, cancel: CancelId, was_late: bool) {
+        self.observe(now);
+        if let Some(id) = self.answers.end(cancel.0).filter(|_| was_late) {
+            self.cancel_here(now, id.key);
+            self.remember_cancel(now, id);
+            self.submit(now, Command::Cancel(id, None), Purpose::Nothing);
+        }
+    }
+
+    fn remember_cancel(&mut self, now: Duration, id: Id) {
+        let (body, owner, lasts) = (None, None, None);
+        let report =
+            Report { id, body, owner, is_cancelled: true, lasts, is_new: false, is_vouched: None };
+        self.recent.insert(now, report);
     }
 
     /// Ends the ID's hold, if there is one, and makes sure that the table gets the cancel.
@@ -363,7 +383,7 @@ impl Client {
             Question::Open(key, stream) => {
                 Command::Open(self.holds[&key].id, self.holds[&key].body, stream)
             }
-            Question::Cancel(_, id) => Command::Cancel(id),
+            Question::Cancel(cancel, id) => Command::Cancel(id, Some(cancel.0)),
             Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),
         };
         if self.is_answering(now) && self.lease.stop_at().is_some() {
@@ -394,17 +414,7 @@ impl Client {
         if let Question::Cancel(_, id) = wait.question
             && matches!(outcome, Outcome::Done | Outcome::Restricted)
         {
-            let (body, owner, lasts) = (None, None, None);
-            let report = Report {
-                id,
-                body,
-                owner,
-                is_cancelled: true,
-                lasts,
-                is_new: false,
-                is_vouched: None,
-            };
-            self.recent.insert(now, report);
+            self.remember_cancel(now, id);
         }
         wait.error = match (wait.question, outcome) {
             (_, Outcome::Waiting) => {
@@ -439,6 +449,7 @@ impl Client {
             Question::Open(key, _) => return self.handle_opened(now, key, Err(error)),
             Question::FirstSwap(key, version) => Event::Swapped { key, version, result: Ok(()) },
             Question::Cancel(id, _) => {
+                self.answers.end(id.0);
                 Event::CancelDone { id, result: Err(error), took: now.saturating_sub(since) }
             }
             Question::Lookup(id) => self.lookups.finish(id, []),

@@ -90,7 +90,7 @@ impl<T> Session<T> {
         if self.pending.is_empty() {
             self.begin_wait(now);
         }
-        self.is_hurried |= matches!(command, Command::Cancel(_));
+        self.is_hurried |= matches!(command, Command::Cancel(..));
         self.pending.push_back((command, purpose, now));
     }
 

@@ -210,7 +210,7 @@ impl Replica {
                     self.rivals.hear(from, report);
                 }
                 self.peers.hear(from, hello);
-                self.service.set_rules(self.peers.common_rules());
+                self.service.set_rules(self.peers.common_rules(), self.peers.has_heard_all());
             }
             (Body::Piece(piece), _) => self.take(from, piece),
             (Body::Raft(table, message), State::Member(member, _))

@@ -161,6 +161,10 @@ impl Peers {
         rules.fold(RULES, u32::min)
     }
 
+    pub fn has_heard_all(&self) -> bool {
+        1 + self.heard.iter().flatten().count() == self.heard.len()
+    }
+
     /// The least that any replica of this table has applied, or will have once its copy is whole.
     pub fn least_applied(&self, table: TableId) -> Option<u64> {
         let applied = self.awaited().filter_map(|Peer { hello, .. }| {

@@ -36,6 +36,8 @@ pub enum Output {
 #[derive(Clone, Debug)]
 pub struct Service {
     settings: Settings,
+    /// Those of the last entry that it has applied.
+    applied_rules: u32,
     standing: Option<Standing>,
     lead: Option<Lead>,
     gateways: BTreeMap<LeaseId, GatewayLink>,
@@ -68,6 +70,7 @@ impl Service {
     pub fn new(settings: Settings) -> Self {
         Self {
             settings,
+            applied_rules: settings.rules,
             standing: None,
             lead: None,
             gateways: BTreeMap::new(),
@@ -79,9 +82,10 @@ impl Service {
         }
     }
 
-    /// Sets the rules that its entries will name.
-    pub fn set_rules(&mut self, rules: u32) {
-        self.settings.rules = rules;
+    /// Sets the rules that its entries will name. A replica that has not been heard from may be of an
+    /// earlier release, so they rise only if they are `known_to_all`.
+    pub fn set_rules(&mut self, rules: u32, known_to_all: bool) {
+        self.settings.rules = if known_to_all { rules } else { rules.min(self.applied_rules) };
     }
 
     /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
@@ -216,6 +220,7 @@ impl Service {
         if let Some(lead) = &mut self.lead {
             entry.proposals.iter().for_each(|it| lead.queue.note_applied(it));
         }
+        self.applied_rules = entry.settings.rules;
         let mut notices = Vec::new();
         table.apply(entry, &mut notices)?;
         self.deliver(notices);

@@ -22,6 +22,9 @@ const HINTS_FROM_RULES: u32 = 3;
 /// The first by which an owner says how its answer began, and any retry of that answer renews its ID.
 pub(super) const BEGINNINGS_FROM_RULES: u32 = 4;
 
+/// The first by which a cancel lasts until its answer has been written.
+pub(super) const ANSWERS_FROM_RULES: u32 = 4;
+
 /// Removes the fields that a replica with only those rules would not read.
 pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
     let mut owner = match command {
@@ -36,6 +39,7 @@ pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
         (owner.engine, owner.other_streams) = (None, None);
     }
     match command {
+        Command::Cancel(_, number) if rules < ANSWERS_FROM_RULES => *number = None,
         _ if rules > FIRST_RULES => {}
         Command::Open(_, _, stream) => *stream = None,
         Command::Close { late_by, .. } => *late_by = None,

@@ -1,6 +1,6 @@
 //! What the table knows of one gateway process.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
@@ -27,6 +27,9 @@ pub(super) struct Lease {
     pub(super) announced: Numbers,
     #[n(5)]
     pub(super) outcomes: Outcomes,
+    /// The cancels whose 200 it may yet write, by their numbers. None if there are none.
+    #[n(6)]
+    pub(super) unanswered: Option<BTreeMap<u64, RequestKey>>,
     /// An index of the records. A copy works it out again.
     #[cbor(skip)]
     pub(super) held: Held,

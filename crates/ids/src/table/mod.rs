@@ -9,6 +9,7 @@
 //! - A new table does not know which gateways exist. It refuses IDs until those of the lost table have
 //!   expired, and confirms no cancel until that table's leases have, unless an operator confirms it.
 
+mod answers;
 mod copy;
 mod entry;
 mod lease;
@@ -89,6 +90,9 @@ impl Table {
         if !(FIRST_RULES..=RULES).contains(&rules) {
             return Err(UnknownRules(rules));
         }
+        if rules < entry::ANSWERS_FROM_RULES {
+            self.forget_answers();
+        }
         self.times.lease = lease;
         self.times.confirms_cancels_at.get_or_insert(lease);
         self.advance(entry.elapsed, notices);
@@ -132,6 +136,7 @@ impl Table {
             expires_at: self.times.now + self.times.lease,
             announced: Default::default(),
             outcomes: Default::default(),
+            unanswered: None,
             held: Default::default(),
         });
         match lease.stage {
@@ -170,9 +175,18 @@ impl Table {
             Command::SetOwner { key, expected, owner } => {
                 return self.set_owner(lease, key, expected, owner);
             }
-            Command::Cancel(id) => return self.cancel(id, limits, notices),
+            Command::Cancel(id, number) => {
+                let outcome = self.cancel(id, limits, notices);
+                if let (Some(number), Outcome::Done | Outcome::Restricted) = (number, &outcome) {
+                    self.await_answer(lease, number, id.key);
+                }
+                return outcome;
+            }
             Command::Report(report) => return self.report(lease, *report, limits, notices),
-            Command::Renew(announced_below) => return self.renew(lease, announced_below),
+            Command::Renew(announced_below, answered) => {
+                answered.into_iter().flatten().for_each(|it| self.end_answer(lease, it));
+                return self.renew(lease, announced_below);
+            }
             Command::Close { key, was_admitted, late_by } => {
                 // A retry may be refused before its gateway has heard that the answer had begun.
                 let has_begun = settings.rules >= entry::BEGINNINGS_FROM_RULES
@@ -222,6 +236,7 @@ impl Table {
         for key in mem::take(&mut lease.held).all {
             self.close(id, key, MEMORY);
         }
+        self.assume_answered(id);
         notices.push(Notice::Gateway(id, Reply::LeaseEnded(self.id)));
     }
 

@@ -1,5 +1,6 @@
 //! What the table knows of one ID.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use baton_protocol::table::{LeaseId, Owner, Report, Version};
@@ -30,6 +31,9 @@ pub(super) struct Record {
     /// It is a made-up ID for which there was no room, so it lasts only while it has a holder.
     #[n(7)]
     pub(super) is_surplus: bool,
+    /// How many of its cancels may yet get their 200. It lasts while there is one.
+    #[n(8)]
+    unanswered: Option<NonZeroU32>,
 }
 
 /// A gateway with a connection for the ID.
@@ -58,6 +62,7 @@ impl Record {
             is_cancelled: false,
             is_restored: false,
             is_surplus: false,
+            unanswered: None,
         }
     }
 
@@ -74,7 +79,9 @@ impl Record {
     }
 
     pub(super) fn is_live(&self, now: Duration) -> bool {
-        !self.holders.is_empty() || (now < self.expires_at && !self.is_surplus)
+        !self.holders.is_empty()
+            || self.unanswered.is_some()
+            || (now < self.expires_at && !self.is_surplus)
     }
 
     /// Forgets what has expired. An upload keeps the record and its cancel, but not an earlier answer.
@@ -114,6 +121,11 @@ impl Record {
 
     pub(super) fn cancel(&mut self, now: Duration) {
         (self.is_cancelled, self.expires_at) = (true, now + MEMORY);
+    }
+
+    pub(super) fn count_unanswered(&mut self, change: i32) {
+        let count = self.unanswered.map_or(0, NonZeroU32::get);
+        self.unanswered = NonZeroU32::new(count.saturating_add_signed(change));
     }
 
     /// Adds what a gateway knows. Where they disagree, what happened in this table stands.

@@ -124,6 +124,13 @@ impl Records {
         Some(result)
     }
 
+    /// Unlike an update, it leaves a record that has expired to the sweep.
+    pub(super) fn forget_answer(&mut self, key: RequestKey) {
+        if let Some(record) = self.shards.get_mut(&shard_of(key)).and_then(|it| it.get_mut(&key)) {
+            record.count_unanswered(-1);
+        }
+    }
+
     /// Adds a record whose key has none.
     pub(super) fn insert(&mut self, key: RequestKey, record: Record) {
         self.records.add(record.tenant);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_ids::testing::Group;
 use baton_ids::{Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Service, Settings};
+use baton_ids::{Entry, Table};
 use baton_protocol::table::{Id, Leader, MadeUp, Order, Outcome, Owner, Reply, Standing, TableId};
 use baton_protocol::{BodyDigest, CallerId};
 
@@ -16,7 +17,9 @@ impl Fleet {
     fn cancel(&mut self, gateway: usize, id: Id) -> Result<(), Error> {
         let now = self.now;
         self.client(gateway).cancel(now, CancelId(1), id);
-        match self.events_after(gateway, ms(150)).pop() {
+        let (event, now) = (self.events_after(gateway, ms(150)).pop(), self.now);
+        self.client(gateway).answered(now, CancelId(1), false);
+        match event {
             Some(Event::CancelDone { result, .. }) => result,
             other => panic!("{other:?}"),
         }
@@ -24,7 +27,7 @@ impl Fleet {
 
     /// Returns the answer to an open of an ID that a client has brought, which must come within 150 ms.
     #[track_caller]
-    fn open(
+    pub fn open(
         &mut self,
         gateway: usize,
         id: Id,
@@ -432,8 +435,11 @@ fn a_gateway_counts_as_restored_only_once_the_table_has_all_its_records() {
 fn a_cancel_that_expired_during_a_pause_is_not_restored() {
     let mut fleet = Fleet::new(1);
     let ids = Vec::from_iter((0..10_000).map(|number| id(&number.to_string())));
-    ids.iter().for_each(|&id| fleet.client(0).cancel(ms(0), CancelId(0), id));
+    let cancels = (0..ids.len() as u64).map(CancelId);
+    cancels.clone().zip(&ids).for_each(|(it, &id)| fleet.client(0).cancel(ms(0), it, id));
     fleet.pass(ms(100));
+    let now = fleet.now;
+    cancels.for_each(|it| fleet.client(0).answered(now, it, false));
     fleet.gateways[0].state = State::Paused;
     fleet.lose_table();
     fleet.pass(seconds(70));
@@ -481,4 +487,18 @@ fn a_leader_that_is_left_over_from_a_lost_table_draws_no_gateway_back() {
     assert!(late.iter().any(|it| matches!(it, Reply::Acquired { .. })));
     late.into_iter().for_each(|reply| client.handle_reply(ms(100), 1, reply));
     assert_eq!(client.table(), Some(new));
+}
+
+#[test]
+fn a_leader_that_has_not_heard_from_every_replica_does_not_raise_the_rules() {
+    let latest = Settings::with_lease(LEASE);
+    let (mut service, table) = (Service::new(latest), TableId(1));
+    let settings = Settings { rules: latest.rules - 1, ..latest };
+    let entry = Entry { elapsed: ms(0), settings, proposals: Vec::new() };
+    service.apply(&mut Table::new(table), entry).unwrap();
+    service.set_standing(ms(0), Some(Standing { table, term: 1, leader: Leader::Me }));
+    service.set_rules(latest.rules, false);
+    assert_eq!(service.propose(seconds(1)).unwrap().settings, settings);
+    service.set_rules(latest.rules, true);
+    assert_eq!(service.propose(seconds(2)).unwrap().settings, latest);
 }

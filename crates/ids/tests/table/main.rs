@@ -1,5 +1,6 @@
 //! The table, the service and the client, with no Raft between them.
 
+mod answers;
 mod client;
 mod commands;
 mod fleet;

@@ -18,13 +18,9 @@ impl Api {
         id: &str,
         connection: &Connection,
     ) -> Result<Response, Error> {
-        let target = Id::new(tenant, id);
-        let (gateway, deadline) = (self.gateway.clone(), Instant::now() + CONFIRMATION_DELAY_MAX);
-        gateway.cancel(target).await?;
-        // A 200 that has waited cannot be taken back, so the cancel is made again, for a whole minute.
-        connection.socket.if_written_after(deadline.into_std(), move || {
-            tokio::spawn(async move { gateway.cancel(target).await });
-        });
+        let deadline = Instant::now() + CONFIRMATION_DELAY_MAX;
+        let confirmation = self.gateway.cancel(Id::new(tenant, id)).await?;
+        connection.socket.if_written_after(deadline.into_std(), move || confirmation.end_late());
         Ok(json(json!({"id": id, "cancelled": true}).to_string()))
     }
 }
@@ -50,8 +46,8 @@ mod tests {
     use crate::socket::Socket;
     use crate::testing::api_of;
 
-    #[tokio::test]
-    async fn a_cancel_lasts_a_minute_from_its_200_though_a_pause_came_before_the_write() {
+    /// The gateway is paused between the making of a cancel's 200 and its write.
+    async fn assert_barred_for_a_minute_after_a_late_200(runs_on: bool) {
         let gateway = LoneGateway::start();
         let driver = &gateway.driver;
         let api = api_of(driver);
@@ -69,8 +65,21 @@ mod tests {
         thread::sleep(Duration::from_millis(1500));
         let minute_ends_at = driver.now() + Duration::from_secs(60);
         socket.write_all(b"HTTP/1.1 200").await.unwrap();
-        run_what_is_spawned(&api).await;
-        assert!(gateway.will_be_cancelled(minute_ends_at, key));
+        if runs_on {
+            run_what_is_spawned(&api).await;
+        }
+        let is_barred = gateway.will_be_cancelled(minute_ends_at, key);
+        assert!(is_barred, "the cancel would be forgotten within its minute");
+    }
+
+    #[tokio::test]
+    async fn a_cancel_lasts_a_minute_from_its_200_though_a_pause_came_before_the_write() {
+        assert_barred_for_a_minute_after_a_late_200(true).await;
+    }
+
+    #[tokio::test]
+    async fn a_late_200_has_its_minute_though_its_gateway_can_do_nothing_after_the_write() {
+        assert_barred_for_a_minute_after_a_late_200(false).await;
     }
 
     /// And waits until the table has whatever that has sent, by cancelling another ID after it.

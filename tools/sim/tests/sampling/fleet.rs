@@ -434,6 +434,9 @@ impl Fleet {
             }
             gateway::Action::CancelDone(id, answer) => {
                 self.clients.entry(id).and_modify(|it| it.ending = Some(answer));
+                self.gateways
+                    .entry(from)
+                    .and_modify(|it| it.handle_cancel_answered(self.now, id, false));
             }
             gateway::Action::LookupDone(id, cancelled) => {
                 let error = if cancelled.is_empty() { Error::BUSY } else { Error::CANCELLED };

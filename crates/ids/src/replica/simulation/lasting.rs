@@ -230,3 +230,21 @@ fn a_leader_or_a_follower_with_a_state_of_any_age_catches_up() {
         assert_eq!(world.recover(), table);
     }
 }
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "a committed entry changed")]
+    fn an_old_state_gets_no_vote_from_a_replica_that_never_met_the_later_one() {
+        let (mut world, _) = super::World::calm(super::THREE, 50);
+        let leader = world.leader();
+        let [restored, behind] = [1, 2].map(|it| (leader + it) % 3);
+        world.isolate(behind);
+        let snapshot = world.processes[restored].snapshot();
+        world.run(1_000);
+        world.cuts.clear();
+        world.isolate(leader);
+        world.network.clear();
+        world.processes[restored] = snapshot;
+        world.run(3_000);
+    }
+}
