@@ -141,6 +141,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The ID table: what changed in the simulator's tests](id-table-tests-in-the-simulator.md)
 - [A verdict on the tests that the ID table and the parser changed](a-verdict-on-the-changed-tests.md)
 - [A verdict on the last changes to tests](a-verdict-on-the-last-changes-to-tests.md)
+- [A verdict on the tests that changed with the first fixes after 0e5492c2](a-verdict-on-the-tests-of-the-first-fixes.md)
+- [A frozen gateway that the kernel woke](a-frozen-gateway-that-the-kernel-woke.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)

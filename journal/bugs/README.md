@@ -226,3 +226,66 @@
 - [A call that nobody would get](a-call-that-nobody-would-get.md)
 - [A name that another hid](a-name-that-another-hid.md)
 - [A string that was read as JSON](a-string-that-was-read-as-json.md)
+
+These are from after 0e5492c2. An entry says so if its bug is still open.
+
+- [A backup that was asked for once, and only where it should have been](a-backup-that-was-asked-for-once.md)
+- [A cached log with no owner gave a resume a second ending](a-cached-log-with-no-owner.md)
+- [A cancel failed those who shared its pass](a-cancel-failed-those-who-shared-its-pass.md)
+- [A step of the clock freed a cancelled ID](a-clock-step-freed-a-cancelled-id.md)
+- [A comment was a secret](a-comment-was-a-secret.md)
+- [A continued response lost its calls from the prompt](a-continued-response-lost-its-calls.md)
+- [A replica's copy never ended](a-copy-that-never-ended.md)
+- [A dead decode took its prefill worker's pages out of use](a-dead-decode-took-its-prefill-with-it.md)
+- [A call that was only drafted was delivered](a-drafted-call-was-delivered.md)
+- [A draining gateway kept its HTTP/2 clients](a-draining-gateway-keeps-its-http2-clients.md)
+- [A draining holder took its backups with it](a-draining-holder-took-its-backups-with-it.md)
+- [A GOAWAY failed httpx's finished answers](a-goaway-fails-httpxs-finished-answers.md)
+- [A grammar forbade a valid value, and the model wrote another](a-grammar-forbade-a-valid-value.md)
+- [A late 200 lost its minute](a-late-200-lost-its-minute.md)
+- [Two limits that ignored progress](a-limit-that-ignored-progress.md)
+- [An ended answer's log expired before its ID did](a-log-that-expired-before-its-id.md)
+- [A paused stream lost its log](a-paused-stream-lost-its-log.md)
+- [A paused stream was barred as harmful](a-paused-stream-was-barred-as-harmful.md)
+- [An admitted prompt failed behind another tenant's lost stream](a-prompt-failed-behind-a-lost-stream.md)
+- [A request whose later choice is refused keeps its ID](a-refused-choice-keeps-its-id.md)
+- [A refused retry let its ID expire](a-refused-retry-let-its-id-expire.md)
+- [A tenant that was just removed lost its name in the usage log](a-removed-tenant-lost-its-name.md)
+- [A replica with an old state voted](a-replica-with-an-old-state-voted.md)
+- [A restarted decode hid that its streams were lost](a-restarted-decode-hid-a-lost-stream.md)
+- [A resume failed after midnight](a-resume-after-midnight.md)
+- [A resume that caught up aborted its gateway](a-resume-that-catches-up-aborts-its-gateway.md)
+- [A running answer was treated as a new request](a-running-answer-was-treated-as-new.md)
+- [A choice with the seed -1 could not be resumed](a-seed-of-minus-one.md)
+- [A success broke its own pattern](a-success-broke-its-pattern.md)
+- [A table was dropped though a majority was healthy](a-table-dropped-with-a-healthy-majority.md)
+- [A usage log on standard output or a pipe lost lines](a-usage-log-that-is-not-a-file.md)
+- [A version that still ran, in other rows of the grid](a-version-that-ran-in-other-rows.md)
+- [A worker missed its vLLM's restart](a-worker-missed-its-vllms-restart.md)
+- [An answer came as reasoning, or as nothing](an-answer-came-as-reasoning.md)
+- [An answer expires while the table is away](an-answer-expires-while-the-table-is-away.md)
+- [An answer forgot how it began](an-answer-forgot-how-it-began.md)
+- [An extreme penalty drew forbidden tokens](an-extreme-penalty-drew-forbidden-tokens.md)
+- [Answers were billed and never sent](answers-billed-and-never-sent.md)
+- [What the rule for the end of reasoning broke, or missed](calls-with-no-end-of-reasoning.md)
+- [`baton usage` was slow, brittle, and short after a kill](faults-of-the-usage-sum.md)
+- [Fields that were silently ignored](fields-that-were-ignored.md)
+- [Half a key in a new file, and comments that were keys](half-a-key-in-a-new-file.md)
+- [HTTP/2 answers hung when they shared a small window](http2-answers-hang-on-a-shared-window.md)
+- [Kept HTTP/2 connections used up a tenant's memory](kept-http2-connections-use-up-a-tenants-memory.md)
+- [Logins that locked a fleet out of etcd](logins-that-locked-a-fleet-out-of-etcd.md)
+- [Lost streams starved behind long ones that fitted nowhere](lost-streams-starved-behind-long-ones.md)
+- [`baton up` hid that usage lines were lost](lost-usage-lines-and-status-0.md)
+- [Retiring a gateway ended its namesake's lease](retire-ended-a-namesakes-lease.md)
+- [Two stock clients failed](stock-clients-failed.md)
+- [The load generator called streams on pace "unfinished"](streams-on-pace-were-called-unfinished.md)
+- [Text after a call lost its log-probabilities](text-after-a-call-lost-its-logprobs.md)
+- [The outside check had no engine that samples](the-check-had-no-engine-that-samples.md)
+- [The judges had excuses that the promises do not](the-judges-had-excuses-that-the-promises-do-not.md)
+- [vllm-router doubles echoed log-probabilities](the-router-doubles-echoed-logprobs.md)
+- [Two answers with one text](two-answers-with-one-text.md)
+- [Two lists of replicas made two tables](two-lists-made-two-tables.md)
+- [Valid calls got errors](valid-calls-got-errors.md)
+- [What a check of the new bills found](what-a-check-of-the-new-bills-found.md)
+- [What the connector alone shares](what-the-connector-alone-shares.md)
+- [Whole answers counted against a limit too early](whole-answers-counted-too-early.md)
