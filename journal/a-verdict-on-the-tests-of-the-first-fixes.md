@@ -50,3 +50,7 @@ Each of these six was then mended as its last column says.
 | The replicas' simulation | It takes conditions, slow links and snapshots | Yes | The defaults give the old settings and load |
 | The simulator's draining gateway | It leaves when `is_idle` | Yes | So does the real one |
 | The table's tests, fixtures, imports and `.ci/run` | New fields, signatures and tokens, and Node | Yes | No expected value changes |
+
+## After the verdict
+
+Event ids grew, so `worker_of` in `test_gateway_faults.py` now takes the same eight digits from the front. Nobody else has checked that. Those digits are the digest of the tokens, and name no worker, so `has_moved` is true of any stream with two events. That was so before, and is still to be mended.

@@ -153,7 +153,7 @@ def under_way(streams: list[Stream], tenant: str, tokens_max: int) -> list[Strea
 
 
 def worker_of(event_id: str) -> str:
-    return event_id[-16:-8]
+    return event_id.split("-")[1][:8]
 
 
 def has_moved(stream: Stream) -> bool:

@@ -13,9 +13,7 @@ use baton_protocol::{BodyDigest, Class, NodeId, RequestKey, StreamId, TokenId};
 use baton_usage::Origin;
 use smallvec::{SmallVec, smallvec};
 
-use crate::Chat;
 use crate::hash::mix;
-use crate::signer::{Beginning, Signer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EventId {
@@ -25,6 +23,15 @@ pub struct EventId {
     /// Once it is [verified](EventId::verified), only an answer that the table had not heard of has one.
     pub(crate) stream: Option<FirstStream>,
     pub(crate) beginning: Option<Beginning>,
+}
+
+/// What a resume must know of its answer, if the table has forgotten that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Beginning {
+    pub(crate) name: StreamId,
+    pub(crate) cached_tokens: u32,
+    pub(crate) class: Class,
+    pub(crate) engine_tag: u16,
 }
 
 /// A place in an answer.
@@ -122,10 +129,13 @@ impl Checkpoints {
 
 impl EventId {
     /// Reads its answer's beginning, if it has one that was signed for that request.
-    pub(crate) fn verified(self, signer: &Signer, chat: &Chat) -> Self {
-        let start = Cursor::start(chat.key, chat.body);
+    pub(crate) fn verified(
+        self,
+        start: Cursor,
+        verify: impl FnOnce(FirstStream) -> Option<Beginning>,
+    ) -> Self {
         let signed = self.stream.filter(|_| start.recognises(self));
-        match signed.and_then(|it| signer.verify(chat, it)) {
+        match signed.and_then(verify) {
             None => self,
             beginning => Self { beginning, ..start.id_of(self.tokens, self.digest) },
         }

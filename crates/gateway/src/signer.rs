@@ -13,6 +13,7 @@ use baton_protocol::{AttemptId, Class, EngineDigest, NodeId, StreamId, mix};
 use baton_runtime::Secret;
 
 use crate::Chat;
+use crate::event_id::{Beginning, Cursor, EventId};
 
 const SIGNATURE_BITS: u32 = 48;
 
@@ -21,15 +22,6 @@ const SHORT_SIGNATURE_BITS: u32 = 8;
 
 /// An attempt has its request's slot there, and is unique without it.
 const STREAM_MARK_BITS: u32 = EngineDigest::TAG_BITS + SHORT_SIGNATURE_BITS;
-
-/// What a resume must know of its answer, if the table has forgotten that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Beginning {
-    pub(crate) name: StreamId,
-    pub(crate) cached_tokens: u32,
-    pub(crate) class: Class,
-    pub(crate) engine_tag: u16,
-}
 
 pub(crate) struct Signer([u8; 32]);
 
@@ -56,6 +48,12 @@ impl Signer {
             engine_tag: (facts >> 1) as u16,
         };
         (self.sign(chat, beginning) == signed).then_some(beginning)
+    }
+
+    /// A resume's event id, with its answer's beginning if that was signed for this request.
+    pub(crate) fn verify_resume(&self, chat: &Chat) -> Option<EventId> {
+        let start = Cursor::start(chat.key, chat.body);
+        Some(chat.resume_after?.verified(start, |signed| self.verify(chat, signed)))
     }
 
     /// Names the stream that an attempt begins, so that no other gateway's has that name.

@@ -8,41 +8,19 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use baton_gateway::shell::Unread;
-use baton_gateway::{Code, Cursor, Error};
+use baton_gateway::{Cursor, Error};
 use baton_runtime::Mutex;
 use baton_usage::Meter;
 
 use super::{Answer, Renderer};
 use crate::dialect::Framing;
+use crate::receipt::Receipt;
 use crate::socket::Socket;
 
 pub(super) struct Metering {
     /// Its last line waits for its receipts.
     meter: Arc<Mutex<Meter>>,
     socket: Socket,
-}
-
-/// What is to be counted if the socket takes another write.
-pub(crate) struct Receipt {
-    meter: Arc<Mutex<Meter>>,
-    choice: usize,
-    place: u32,
-    is_last: bool,
-}
-
-impl Receipt {
-    pub(crate) fn confirm(self) {
-        let mut meter = self.meter.lock();
-        meter.advance(self.choice, self.place);
-        if self.is_last {
-            meter.set_outcome("ok");
-        }
-    }
-
-    /// The gateway may write no more.
-    pub(crate) fn void(self) {
-        self.meter.lock().set_outcome(Code::Unavailable.as_str());
-    }
 }
 
 impl Metering {
