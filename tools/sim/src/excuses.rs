@@ -123,6 +123,8 @@ impl<'a> Excuses<'a> {
     /// Whether no log of the answer may be within reach. A sampled answer's retry is then an error. The
     /// fake model's is late, if generating the answer again takes longer than a first token may.
     /// - known-issues.md: "a_sampled_answer_outlives_its_zone_by_default"
+    /// - promises.md: "For 30 s after a gateway dies or is cut off"
+    /// - known-issues.md: "Its gateway was paused for over a minute, and past its lease"
     /// - known-issues.md: "a resume waits longer than Z3 or P5 allow"
     pub(crate) fn may_have_nothing_left(&self, record: &Record, retry: &Connection) -> bool {
         let (setup, gateway) = (&self.scenario.setup, ProcessId(retry.gateway));
@@ -151,9 +153,16 @@ impl<'a> Excuses<'a> {
                     let gap = earlier.longest_gap;
                     let was_paused = (gap.began..gap.began + gap.length).contains(&retry.sent);
                     let last_token = if was_paused { gap.began } else { earlier.last_token };
+                    let was_frozen =
+                        self.faults_in(last_token.min(retry.sent)..retry.sent).any(|it| {
+                            let length =
+                                it.during.end.min(retry.sent).saturating_sub(it.during.start);
+                            matches!(it.harm, Harm::Freeze(victim) if victim == owner)
+                                && length > MEMORY
+                        });
                     !std::ptr::eq(earlier, retry)
                         && since <= retry.ended
-                        && is_lost_since(last_token.max(since).min(retry.sent))
+                        && (is_lost_since(last_token.max(since).min(retry.sent)) || was_frozen)
                         && life.is_some_and(|it| {
                             it.during.end.min(it.lapsed_at) <= retry.ended
                                 || has_given_up

@@ -28,6 +28,10 @@ const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 /// status code, should it prove to be of another answer.
 const CATCHING_UP_AFTER: Duration = Duration::from_secs(4);
 
+/// So many are generated again well within the limit. If such a resume is late, a fault has made it so,
+/// and it gets its error in time.
+const SHORT_ANSWER_TOKENS: usize = 128;
+
 /// A turn waits for the worker that has its conversation for this part of the time that is allowed for
 /// those tokens. It asks seldom, since each try sends the names of all its pages.
 const CACHE_WAIT_ONE_IN: u32 = 3;
@@ -159,6 +163,8 @@ impl Request {
             Recovery::Regenerate => {
                 matches!(self.state, State::Streaming(_) | State::Moving(_))
                     && self.takeover.may_deliver()
+                    && self.answer.log.tokens.len() + self.answer.tokens_behind_a_newcomer()
+                        > SHORT_ANSWER_TOKENS
             }
             Recovery::Replay => may_run_on,
             Recovery::Continue => false,
