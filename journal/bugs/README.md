@@ -263,7 +263,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A version that still ran, in other rows of the grid](a-version-that-ran-in-other-rows.md)
 - [A worker missed its vLLM's restart](a-worker-missed-its-vllms-restart.md)
 - [An answer came as reasoning, or as nothing](an-answer-came-as-reasoning.md)
-- [An answer expires while the table is away](an-answer-expires-while-the-table-is-away.md)
+- [An answer expired while its client could not renew it](an-answer-expires-while-the-table-is-away.md)
 - [An answer forgot how it began](an-answer-forgot-how-it-began.md)
 - [An extreme penalty drew forbidden tokens](an-extreme-penalty-drew-forbidden-tokens.md)
 - [Answers were billed and never sent](answers-billed-and-never-sent.md)
@@ -301,7 +301,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A late resume revived an abandoned first stream](a-late-resume-revived-a-first-stream.md)
 - [A new table outlasted every answer that waited for it](a-new-table-outlasted-every-answer.md)
 - [A pattern cut a string at `<`](a-pattern-that-cut-a-string-at-a-less-than-sign.md)
-- [A pause past the lease loses answers](a-pause-past-the-lease-loses-answers.md)
+- [A pause past the lease lost answers](a-pause-past-the-lease-loses-answers.md)
 - [A paused stream kept its tenant's resumes out](a-paused-stream-kept-its-tenants-resumes-out.md)
 - [A proxy cannot tell a long answer from a dead gateway](a-proxy-cannot-tell-a-long-answer-from-a-dead-gateway.md)
 - [A random key looked like a comment](a-random-key-looked-like-a-comment.md)

@@ -16,4 +16,4 @@ Opening every refused ID was simpler. But a flood would then fill the table's lo
 
 **The cost.** One more lookup for each refusal that brought an ID, and a hash of a body that is refused unparsed. A full usage log refuses after the parse, and no longer before it.
 
-**Not fixed.** A request that is refused from its head has no known body. To renew for it would let any body keep an ID alive, which was [an earlier bug](an-id-that-refusals-kept-alive.md).
+**Fixed later.** A request that is refused from its head has no known body. To renew for it would let any body keep an ID alive, which was [an earlier bug](an-id-that-refusals-kept-alive.md). Its answer now has [a grace period](an-answer-expires-while-the-table-is-away.md) instead.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_ids::MEMORY;
+use baton_ids::{Grace, MEMORY};
 use baton_protocol::peer::Log;
 use baton_protocol::table::Version;
 use baton_protocol::{BlockHash, BodyDigest, Finish, RequestKey, Tenant, TokenId};
@@ -129,12 +129,18 @@ impl RetryCache {
         self.serials += 1;
         self.order.insert(self.serials, key);
         self.entries.insert(key, Entry { cached, serial: self.serials, expires_at: now + MEMORY });
-        self.tick(now, bytes_max);
+        self.trim(bytes_max, |_| false);
     }
 
-    pub(crate) fn tick(&mut self, now: Duration, bytes_max: usize) {
+    pub(crate) fn tick(&mut self, now: Duration, grace: Grace, bytes_max: usize) {
+        self.trim(bytes_max, |it| {
+            it.expires_at <= now && !(it.cached.is_sampled && grace.covers(now, it.expires_at))
+        });
+    }
+
+    fn trim(&mut self, bytes_max: usize, has_expired: impl Fn(&Entry) -> bool) {
         while let Some((_, &oldest)) = self.order.first_key_value()
-            && (self.bytes > bytes_max || self.entries[&oldest].expires_at <= now)
+            && (self.bytes > bytes_max || has_expired(&self.entries[&oldest]))
         {
             self.remove(oldest);
         }
@@ -209,7 +215,7 @@ mod tests {
                 assert!(meter.bytes() <= BYTES_MAX, "{} bytes", meter.bytes());
             }
             assert!(meter.bytes() > BYTES_MAX / 2);
-            cache.tick(2 * MEMORY, BYTES_MAX);
+            cache.tick(2 * MEMORY, Grace::default(), BYTES_MAX);
             assert!(meter.bytes() < 4096, "{} bytes are left", meter.bytes());
         }
     }
@@ -221,7 +227,7 @@ mod tests {
         cache.insert(Duration::ZERO, key, answer_of(key, body), usize::MAX);
         assert!(cache.take(key, BodyDigest([2; 16])).is_none());
         for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
-            cache.tick(now, usize::MAX);
+            cache.tick(now, Grace::default(), usize::MAX);
             assert_eq!((cache.get(key).is_some(), cache.bytes > 0), (is_kept, is_kept));
         }
     }
@@ -241,7 +247,7 @@ mod tests {
             );
         }
         assert!(cache.get(key(0)).is_some(), "an answer was forgotten early");
-        cache.tick(Duration::from_secs(60), 1 << 20);
+        cache.tick(Duration::from_secs(60), Grace::default(), 1 << 20);
         assert!(cache.bytes <= 1 << 20 && cache.get(key(59_998)).is_some());
     }
 }

@@ -113,6 +113,7 @@ impl Gateway {
                 other_streams: None,
                 class: None,
                 rendering: None,
+                is_sampled: None,
             };
             [
                 Command::Open(id, Some(BodyDigest(key.0)), None),
@@ -120,7 +121,7 @@ impl Gateway {
                 Command::Close { key, was_admitted: true, late_by: None },
             ]
         };
-        let renewal = (self.next == 0).then_some(Command::Renew(0, None));
+        let renewal = (self.next == 0).then_some(Command::Renew(0, None, None));
         let commands = Vec::from_iter(renewal.into_iter().chain((0..requests).flat_map(request)));
         let batch = Batch {
             lease,

@@ -40,6 +40,7 @@ fn commands(entry: u64, lease: LeaseId) -> Vec<Command> {
             other_streams: None,
             class: None,
             rendering: None,
+            is_sampled: None,
         };
         let old = id(request.wrapping_sub(OPEN_FOR_ENTRIES * REQUESTS_PER_ENTRY));
         commands.push(Command::Open(id(request), Some(BodyDigest([1; 16])), None));

@@ -14,6 +14,7 @@
 
 mod client;
 mod forecasts;
+mod grace;
 mod numbers;
 pub mod replica;
 mod service;
@@ -27,6 +28,7 @@ pub use client::{
     Action, CancelId, Client, Error, Event, Hints, LeaseLoss, LookupId, Maker, Stream, Swap,
 };
 pub use forecasts::Forecasts;
+pub use grace::Grace;
 pub use service::{Output, Service};
 pub use table::{
     CHUNK_RECORDS_MAX, Chunk, Cursor, Entry, Gap, Limits, Settings, Table, UnknownRules,

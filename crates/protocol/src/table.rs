@@ -189,6 +189,9 @@ pub struct Owner {
     pub class: Option<Class>,
     #[n(13)]
     pub rendering: Option<Box<Rendering>>,
+    /// It could not be generated again, so it may be kept past its minute.
+    #[n(14)]
+    pub is_sampled: Option<bool>,
 }
 
 /// The streams of a deterministic answer that may have gone further than its owner's.
@@ -331,9 +334,9 @@ pub enum Command {
     #[n(5)]
     Announce(#[n(0)] u64),
     /// Extends the lease, and announces every made-up ID below that number. It names the cancels
-    /// whose answers have been written, or never will be.
+    /// whose answers have been written, or never will be. Then the sampled answers whose IDs refused requests have had.
     #[n(6)]
-    Renew(#[n(0)] u64, #[n(1)] Option<Vec<u64>>),
+    Renew(#[n(0)] u64, #[n(1)] Option<Vec<u64>>, #[n(2)] Option<Vec<RequestKey>>),
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
     #[n(7)]
     Release(#[n(0)] LeaseId),
@@ -362,6 +365,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether it is of an answer that may be kept past its minute.
+    pub fn is_sampled(&self) -> bool {
+        !self.is_cancelled && self.owner.as_ref().is_some_and(|it| it.is_sampled == Some(true))
+    }
+
     /// Of a hold that knows nothing more.
     pub fn of(id: Id) -> Self {
         let (body, owner, lasts) = (None, None, None);
@@ -412,6 +420,9 @@ pub struct Renewal {
     /// Table time. None under rules by which that may stand still.
     #[n(8)]
     pub time: Option<Duration>,
+    /// For how long sampled answers have been kept past their minute, and for how much longer they will be.
+    #[n(9)]
+    pub grace: Option<(Duration, Duration)>,
 }
 
 /// What one gateway tells another of its table.
@@ -493,12 +504,13 @@ pub enum Reply {
     #[n(20)]
     Retried(#[n(0)] Box<Report>),
     /// For each of a lookup's numbers, whether its ID was cancelled as of that time.
-    /// Then those whose answers had begun.
+    /// Then those whose answers had begun, and the IDs that have a sampled one.
     #[n(6)]
     LookedUp(
         #[n(0)] Vec<(u64, bool)>,
         #[n(1)] Option<TableTime>,
         #[n(2)] Option<Vec<(u64, Begun)>>,
+        #[n(3)] Option<Vec<RequestKey>>,
     ),
     /// Whether that order was carried out. Only a retirement can fail, since the lease was renewed.
     #[n(7)]

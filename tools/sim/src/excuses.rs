@@ -124,7 +124,6 @@ impl<'a> Excuses<'a> {
     /// fake model's is late, if generating the answer again takes longer than a first token may.
     /// - known-issues.md: "a_sampled_answer_with_no_backup_outlives_its_gateway_and_its_decode"
     /// - promises.md: "For 30 s after a gateway dies or is cut off"
-    /// - known-issues.md: "Its gateway was paused for over a minute, and past its lease"
     /// - known-issues.md: "a resume waits longer than Z3 or P5 allow"
     pub(crate) fn may_have_nothing_left(&self, record: &Record, retry: &Connection) -> bool {
         let (setup, gateway) = (&self.scenario.setup, ProcessId(retry.gateway));
@@ -153,16 +152,6 @@ impl<'a> Excuses<'a> {
                     let gap = earlier.longest_gap;
                     let was_paused = (gap.began..gap.began + gap.length).contains(&retry.sent);
                     let last_token = if was_paused { gap.began } else { earlier.last_token };
-                    let has_lapsed =
-                        life.is_some_and(|it| it.during.end.min(it.lapsed_at) <= retry.ended);
-                    let was_frozen =
-                        self.faults_in(last_token.min(retry.sent)..retry.sent).any(|it| {
-                            let length =
-                                it.during.end.min(retry.sent).saturating_sub(it.during.start);
-                            matches!(it.harm, Harm::Freeze(victim) if victim == owner)
-                                && length > MEMORY
-                                && (has_lapsed || retry.ended <= it.during.end)
-                        });
                     let has_a_backup = setup.zone_of(owner) != setup.zone_of(gateway)
                         && self
                             .faults_in(since..earlier.first_token.unwrap_or(since))
@@ -172,7 +161,7 @@ impl<'a> Excuses<'a> {
                     !std::ptr::eq(earlier, retry)
                         && !has_a_backup
                         && since <= retry.ended
-                        && (is_lost_since(last_token.max(since).min(retry.sent)) || was_frozen)
+                        && is_lost_since(last_token.max(since).min(retry.sent))
                         && life.is_some_and(|it| {
                             it.during.end.min(it.lapsed_at) <= retry.ended
                                 || has_given_up

@@ -212,8 +212,8 @@ impl Backups {
     }
 
     /// `is_done`: the gateway has no more clients, and so needs no holder.
-    pub(crate) fn tick(&mut self, now: Duration, is_done: bool) {
-        self.store.tick(now);
+    pub(crate) fn tick(&mut self, now: Duration, grace: baton_ids::Grace, is_done: bool) {
+        self.store.tick(now, grace);
         self.found.retain(|_, (_, at)| now < *at + RECALL_WINDOW);
         (self.unlikely_recalls, self.changes, self.keeps) = (0, 0, 0);
         self.calls.tick(now, is_done);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use baton_ids::Grace;
 use baton_protocol::peer::{Backup, Log, Receipt, Sender};
 use baton_protocol::table::LeaseId;
 use baton_protocol::{LOG_LIFETIME, Logprobs, RESUME_WINDOW, TokenId};
@@ -19,7 +20,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const SHORT_LOG_BYTES_MAX: usize = 64 << 10;
 const ENTRY_BYTES: usize = 256;
 
-/// A log is kept for as long as a decode keeps it, after its last token, reminder or recall.
+/// A log is kept for [`LOG_LIFETIME`] after its last token, reminder or recall, and a sampled one through any [`Grace`].
 ///
 /// When it is full, the logs of requests that have ended are dropped, and then running ones stop growing.
 /// One that has stopped without an end is never dropped early, since its gateway may be lost.
@@ -119,10 +120,17 @@ impl Store {
         Some(&entry.log)
     }
 
-    pub(crate) fn tick(&mut self, now: Duration) {
+    pub(crate) fn tick(&mut self, now: Duration, grace: Grace) {
         self.senders.retain(|_, called_at| now <= *called_at + RECALL_WINDOW);
         if now > self.swept_at + SWEEP_INTERVAL {
-            let expired = self.entries.extract_if(|_, it| now > it.used_at + LOG_LIFETIME);
+            let expired = self.entries.extract_if(|&name, it| {
+                let expires_at = it.used_at + LOG_LIFETIME;
+                // From then on it is the first to make room.
+                if now > expires_at && !mem::replace(&mut it.has_ended, true) {
+                    self.ended.push_front(name);
+                }
+                now > expires_at && !(name.version != ANY_VERSION && grace.covers(now, expires_at))
+            });
             self.bytes -= expired.map(|(_, it)| it.bytes()).sum::<usize>();
             let is_stale = |name: &mut Name| self.entries.get(name).is_none_or(|it| !it.has_ended);
             while self.ended.pop_front_if(is_stale).is_some() {}
@@ -221,9 +229,9 @@ mod tests {
         let taken =
             [0..4, 2..8, 12..16, 0..4].map(|it| store.extend(NOW, &backup(0, it)) == Receipt::Held);
         assert_eq!((taken, length(&mut store, 0)), ([true, true, false, true], Some(8)));
-        store.tick(baton_ids::MEMORY);
+        store.tick(baton_ids::MEMORY, Grace::default());
         assert_eq!(length(&mut store, 0), Some(8));
-        store.tick(LOG_LIFETIME + SWEEP_INTERVAL);
+        store.tick(LOG_LIFETIME + SWEEP_INTERVAL, Grace::default());
         assert_eq!(length(&mut store, 0), None);
     }
 

@@ -23,7 +23,7 @@ impl Gateway {
             self.backups.place_orphan(&holder);
         }
         let is_done = self.phase == Phase::Draining && !self.clients.has_readers();
-        self.backups.tick(now, is_done || self.phase == Phase::Stopped);
+        self.backups.tick(now, self.ids.grace(), is_done || self.phase == Phase::Stopped);
         self.send_backups(now);
     }
 

@@ -219,7 +219,8 @@ impl Request {
         let other_streams = self.details.unheard.besides(stream.id).filter(|_| !self.is_sampled());
         let engine = self.answer.log.origin.map(|it| it.engine);
         let rendering = context.rendering_of(&self.details.chat);
-        let hints = baton_ids::Hints { engine, other_streams, rendering, version };
+        let is_sampled = self.is_sampled();
+        let hints = baton_ids::Hints { engine, other_streams, rendering, is_sampled, version };
         context.ids.swap(context.now, self.key(), expected, stream, hints)
     }
 

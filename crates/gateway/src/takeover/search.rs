@@ -312,6 +312,7 @@ fn owner(version: Version, stream: usize) -> Owner {
         other_streams: None,
         class: None,
         rendering: None,
+        is_sampled: None,
     }
 }
 

@@ -41,7 +41,7 @@ mod session;
 mod turns;
 mod waits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -67,6 +67,7 @@ use self::rivals::Rivals;
 use self::session::Session;
 use self::turns::Turns;
 use self::waits::{WaitId, Waits};
+use crate::Grace;
 
 /// The client asks to be woken this often, for heartbeats, renewals and expiry.
 const TICK: Duration = Duration::from_millis(50);
@@ -76,6 +77,9 @@ const ACQUIRE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// After a long pause everything expires at once, and a cancel must not wait behind it.
 const EXPIRIES_PER_TICK_MAX: usize = 8192;
+
+/// Refusals can come in floods, and one in a minute is enough to keep an answer.
+const RETRIED_PER_RENEWAL_MAX: usize = 1024;
 
 /// Every `now` must be from a clock that goes on while the process or its machine sleeps. After any
 /// call, take all [events](Client::poll_event) and act on them before taking the
@@ -94,6 +98,9 @@ pub struct Client {
     /// Numbers both holds and swaps.
     serials: u64,
     recent: Recent,
+    grace: Grace,
+    /// The sampled answers whose IDs refused requests have had, for the next renewal.
+    retried: BTreeSet<RequestKey>,
     /// IDs that the table must be told of, once there is room among the commands.
     backlog: VecDeque<RequestKey>,
     made_up: MadeUpIds,
@@ -137,6 +144,8 @@ impl Client {
             holds: BTreeMap::new(),
             serials: 0,
             recent: Recent::default(),
+            grace: Grace::default(),
+            retried: BTreeSet::new(),
             backlog: VecDeque::new(),
             made_up: MadeUpIds::new(lease),
             waits: Waits::default(),
@@ -193,7 +202,9 @@ impl Client {
             Reply::Cancelled(id, at) => self.hear_of_cancel(now, id.key, self.age_of(now, at)),
             Reply::Retried(report) => self.handle_retried(now, *report),
             Reply::Wanted(number) => self.announce(now, number),
-            Reply::LookedUp(answers, as_of, begun) => {
+            Reply::LookedUp(answers, as_of, begun, sampled) => {
+                let room = RETRIED_PER_RENEWAL_MAX - self.retried.len();
+                self.retried.extend(sampled.into_iter().flatten().take(room));
                 self.handle_lookups(now, answers, as_of, begun)
             }
             Reply::Ordered(..) | Reply::Status(_) | Reply::Forecast { .. } => {}
@@ -212,8 +223,7 @@ impl Client {
             self.attend(now, id, wait);
         }
         self.turns.prune(|it| !self.waits.goes_on(now, it));
-        for _ in 0..EXPIRIES_PER_TICK_MAX {
-            let Some(expired) = self.recent.pop_expired(now) else { break };
+        for expired in self.recent.expire(now, self.grace, EXPIRIES_PER_TICK_MAX) {
             if expired.is_new {
                 self.made_up.end(expired.id);
             }
@@ -252,6 +262,7 @@ impl Client {
             self.links.excuse_silence(now);
             self.session.iter_mut().for_each(|it| it.begin_wait(now));
         }
+        self.grace.note_silence(now, self.lease.renewed_at().unwrap_or(now));
         if self.lease.stop_at().is_some_and(|at| now >= at) {
             self.lose_lease(LeaseLoss::RanOut);
         }
@@ -369,7 +380,7 @@ impl Client {
         while self.session.as_ref().is_some_and(|it| it.has_room(now))
             && let Some(key) = self.backlog.pop_front()
         {
-            if let Some(report) = self.recent.report(now, key) {
+            if let Some(report) = self.recent.report(now, self.grace, key) {
                 self.report(now, report, Purpose::Nothing);
             }
             if self.holds.get(&key).is_some_and(|it| it.grant == Grant::Unreported) {
@@ -419,7 +430,9 @@ impl Client {
         }
         if has_restored && self.lease.begin_renewal(now) {
             let announced_below = self.made_up.announce_the_old(now);
-            let renew = Command::Renew(announced_below, self.answers.take_reports());
+            let retried =
+                Some(Vec::from_iter(mem::take(&mut self.retried))).filter(|it| !it.is_empty());
+            let renew = Command::Renew(announced_below, self.answers.take_reports(), retried);
             self.submit(now, renew, Purpose::Renewal(now));
         }
         let has_told_all = self.backlog.is_empty() && self.waits.wake_at().is_none();
@@ -431,6 +444,7 @@ impl Client {
 
     fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
         self.lease.handle_renewal(asked_at, &renewal);
+        renewal.grace.into_iter().for_each(|it| self.grace.extend(now, it));
         if let Some(table) = self.table() {
             self.rivals.note_own(now, table, renewal.time);
             self.clock.set(now, asked_at, table, renewal.time);
@@ -492,6 +506,11 @@ impl Client {
 
     pub fn maker(&self) -> Maker {
         self.made_up.maker.clone()
+    }
+
+    /// Which sampled answers this gateway must keep past their minute.
+    pub fn grace(&self) -> Grace {
+        self.grace
     }
 
     /// Whether it has a lease, and so may serve.

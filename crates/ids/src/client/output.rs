@@ -48,6 +48,7 @@ pub struct Hints {
     pub engine: Option<EngineDigest>,
     pub other_streams: Option<Box<OtherStreams>>,
     pub rendering: Option<Box<Rendering>>,
+    pub is_sampled: bool,
     /// The new version, if it has been [reserved](crate::Client::reserve_version) to name a backup.
     pub version: Option<Version>,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_protocol::RequestKey;
 use baton_protocol::table::Report;
 
-use crate::MEMORY;
+use crate::{Grace, MEMORY};
 
 /// A minute of 32,000 requests a second, in 500 MB. Above the soft limit, only cancels are added.
 const RECORDS_SOFT_MAX: usize = 2_000_000;
@@ -56,21 +56,37 @@ impl Recent {
     }
 
     /// Returns what to tell a table of the ID, unless it has expired. No later report of it is new.
-    pub(super) fn report(&mut self, now: Duration, key: RequestKey) -> Option<Report> {
-        let (until, report) = self.records.get_mut(&key).filter(|(until, _)| now < *until)?;
-        let told = Report { lasts: Some(*until - now), ..report.clone() };
+    pub(super) fn report(
+        &mut self,
+        now: Duration,
+        grace: Grace,
+        key: RequestKey,
+    ) -> Option<Report> {
+        let (until, report) =
+            self.records.get_mut(&key).filter(|it| now < it.0 || is_graced(now, grace, it))?;
+        let told = Report { lasts: Some(until.saturating_sub(now)), ..report.clone() };
         report.is_new = false;
         Some(told)
     }
 
-    /// Removes and returns a record whose minute is over.
-    pub(super) fn pop_expired(&mut self, now: Duration) -> Option<Report> {
-        loop {
-            let (_, key) = self.expiries.pop_front_if(|(at, _)| *at <= now)?;
-            match self.records[&key] {
-                (until, _) if now < until => self.expiries.push_back((until, key)),
-                _ => return self.records.remove(&key).map(|(_, report)| report),
+    /// Looks at up to that many records that are due. Removes and returns those that have expired.
+    pub(super) fn expire(&mut self, now: Duration, grace: Grace, count: usize) -> Vec<Report> {
+        let mut expired = Vec::new();
+        for _ in 0..count {
+            let Some((_, key)) = self.expiries.pop_front_if(|(at, _)| *at <= now) else { break };
+            let has_room = self.records.len() < RECORDS_SOFT_MAX / 2;
+            match &self.records[&key] {
+                &(until, _) if now < until => self.expiries.push_back((until, key)),
+                it if has_room && is_graced(now, grace, it) => {
+                    self.expiries.push_back((now + MEMORY, key))
+                }
+                _ => expired.extend(self.records.remove(&key).map(|(_, report)| report)),
             }
         }
+        expired
     }
+}
+
+fn is_graced(now: Duration, grace: Grace, (until, report): &(Duration, Report)) -> bool {
+    report.is_sampled() && grace.covers(now, *until)
 }

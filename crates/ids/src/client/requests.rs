@@ -147,7 +147,7 @@ impl Client {
         key: RequestKey,
         expected: Option<Version>,
         Stream { id: stream, decode, decode_address, cached_tokens, began_on, class }: Stream,
-        Hints { engine, other_streams, rendering, version }: Hints,
+        Hints { engine, other_streams, rendering, is_sampled, version }: Hints,
     ) -> Option<Version> {
         self.observe(now);
         let (is_ready, is_answering) = (self.is_ready(), self.is_answering(now));
@@ -173,6 +173,7 @@ impl Client {
             other_streams,
             class,
             rendering,
+            is_sampled: is_sampled.then_some(true),
         };
         hold.was_admitted |= matches!(hold.grant, Grant::Body | Grant::Unreported);
         match hold.grant {
@@ -342,7 +343,7 @@ impl Client {
     pub(super) fn handle_retried(&mut self, now: Duration, report: Report) {
         let (key, Some(owner)) = (report.id.key, report.owner.clone()) else { return };
         self.events.push(Event::Retried { key, owner });
-        if self.holds.contains_key(&key) {
+        if self.holds.contains_key(&key) && report.body.is_some() {
             self.recent.insert(now, report);
         }
     }

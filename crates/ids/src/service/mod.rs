@@ -151,12 +151,15 @@ impl Service {
                 let answers = keys.iter().map(|&(number, key)| (number, is_cancelled(key)));
                 let lone = keys.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() == 1);
                 let begun = lone.filter_map(|it| Some((it[0].0, table?.begun(it[0].1)?)));
+                let is_sampled = |&key: &_| table.is_some_and(|it| it.has_a_sampled_answer(key));
+                let sampled = keys.iter().map(|&(_, key)| key).filter(is_sampled);
                 self.reply(
                     caller,
                     Reply::LookedUp(
                         answers.collect(),
                         table.map(Table::time),
                         Some(begun.collect()),
+                        Some(sampled.collect()),
                     ),
                 );
             }

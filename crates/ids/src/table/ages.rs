@@ -16,7 +16,7 @@ pub(crate) fn age(command: &mut Command, waited: Duration) {
         }
         Command::Report(report) => {
             report.lasts = report.lasts.map(|it| it.saturating_sub(waited));
-            if report.lasts == Some(Duration::ZERO) {
+            if report.lasts == Some(Duration::ZERO) && !report.is_sampled() {
                 (report.body, report.owner, report.is_cancelled) = (None, None, false);
             }
         }

@@ -34,6 +34,9 @@ pub(super) const AGES_FROM_RULES: u32 = 4;
 /// The first by which another body waits for an ID whose request may have been refused.
 pub(super) const CONTESTS_FROM_RULES: u32 = 4;
 
+/// The first by which a sampled answer may be kept past its minute.
+pub(super) const GRACE_FROM_RULES: u32 = 4;
+
 /// Removes the fields that a replica with only those rules would not read.
 pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
     let mut owner = match command {
@@ -43,6 +46,9 @@ pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
     };
     if let Some(owner) = owner.as_mut().filter(|_| rules < BEGINNINGS_FROM_RULES) {
         (owner.class, owner.rendering) = (None, None);
+    }
+    if let Some(owner) = owner.as_mut().filter(|_| rules < GRACE_FROM_RULES) {
+        owner.is_sampled = None;
     }
     if let Some(owner) = owner.filter(|_| rules < HINTS_FROM_RULES) {
         (owner.engine, owner.other_streams) = (None, None);

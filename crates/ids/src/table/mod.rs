@@ -13,6 +13,7 @@ mod ages;
 mod answers;
 mod copy;
 mod entry;
+mod grace;
 mod lease;
 mod record;
 mod records;
@@ -25,7 +26,7 @@ use baton_protocol::table::{
     Batch, Begun, Command, FirstStream, Id, LeaseId, LeaseStatus, Lessee, MadeUp, Order, Outcome,
     Owner, Proposal, Renewal, Reply, Report, Restrictions, Status, TableId, TableTime, Version,
 };
-use baton_protocol::{BodyDigest, RequestKey};
+use baton_protocol::{BodyDigest, GRACE_MAX, RequestKey};
 use minicbor::{Decode, Encode};
 
 pub(crate) use self::ages::age;
@@ -102,7 +103,7 @@ impl Table {
         self.times.lease = lease;
         self.times.confirms_cancels_at.get_or_insert(lease);
         self.wait_out(entry.outage());
-        self.advance(entry.elapsed + entry.outage(), rules, notices);
+        self.advance(entry.elapsed + entry.outage(), entry.settings, notices);
         for proposal in entry.proposals {
             match proposal {
                 Proposal::Acquire { lease, lessee, tables_joined, asked_at } => {
@@ -135,8 +136,9 @@ impl Table {
         }
     }
 
-    fn advance(&mut self, elapsed: Duration, rules: u32, notices: &mut Vec<Notice>) {
-        let now = self.times.now + elapsed;
+    fn advance(&mut self, elapsed: Duration, settings: Settings, notices: &mut Vec<Notice>) {
+        let (now, rules) = (self.times.now + elapsed, settings.rules);
+        self.review_grace(now, settings);
         self.records.sweep(mem::replace(&mut self.times.now, now), now);
         let expired = self.leases.iter().filter(|(_, it)| match it.stage {
             Stage::Ended if rules >= entry::MAKERS_FROM_RULES => {
@@ -146,7 +148,13 @@ impl Table {
         });
         for id in Vec::from_iter(expired.map(|(&id, _)| id)) {
             match self.live_lease(id) {
-                Some(_) => self.end_lease(id, notices),
+                Some(lease) => {
+                    // Its gateway may only be paused, with its clients still waiting.
+                    for key in lease.held.all.clone() {
+                        self.records.update(now, key, |it| it.keep_until(now + GRACE_MAX));
+                    }
+                    self.end_lease(id, notices);
+                }
                 None => _ = self.leases.remove(&id),
             }
         }
@@ -219,7 +227,8 @@ impl Table {
                 return outcome;
             }
             Command::Report(report) => return self.report(lease, *report, settings, notices),
-            Command::Renew(announced_below, answered) => {
+            Command::Renew(announced_below, answered, retried) => {
+                retried.into_iter().flatten().for_each(|it| self.keep_for_retry(it, notices));
                 answered.into_iter().flatten().for_each(|it| self.end_answer(lease, it));
                 return self.renew(lease, announced_below, settings.rules);
             }
@@ -228,7 +237,11 @@ impl Table {
                 let has_begun = settings.rules >= entry::BEGINNINGS_FROM_RULES
                     && self.records.get(self.times.now, key).is_some_and(|it| it.owner.is_some());
                 let counts = settings.rules >= entry::AGES_FROM_RULES || !self.is_cancelled(key);
-                self.close(lease, key, late_by.filter(|_| counts), was_admitted || has_begun);
+                // Its client may not have heard of a close that is as late as that.
+                let is_graced = was_admitted && self.has_a_sampled_answer(key);
+                let until = self.end_of_minute(late_by.filter(|_| counts));
+                let until = until.or(is_graced.then_some(self.times.now));
+                self.close(lease, key, until, was_admitted || has_begun);
             }
             Command::Announce(number) => self.lease(lease).announced.insert(number),
             Command::Release(ended) => {
@@ -260,7 +273,15 @@ impl Table {
         let predecessors =
             others.filter(|(_, it)| it.lessee.seat == seat).map(|(id, _)| id).collect();
         let (restrictions, time) = (self.restrictions(), self.true_time(rules).map(|it| it.time));
-        Outcome::Renewed(Box::new(Renewal { lasts, predecessors, cancelled, restrictions, time }))
+        let grace = self.records.grace.and_then(|it| it.span(now));
+        Outcome::Renewed(Box::new(Renewal {
+            lasts,
+            predecessors,
+            cancelled,
+            restrictions,
+            time,
+            grace,
+        }))
     }
 
     /// Closes all that the lease held.
@@ -270,7 +291,7 @@ impl Table {
         (lease.stage, lease.expires_at) = (Stage::Ended, now + MEMORY);
         lease.outcomes = Default::default();
         for key in mem::take(&mut lease.held).all {
-            self.close(id, key, None, true);
+            self.close(id, key, Some(now + MEMORY), true);
         }
         self.assume_answered(id);
         notices.push(Notice::Gateway(id, Reply::LeaseEnded(self.id)));
@@ -323,7 +344,8 @@ impl Table {
         if let Some((maker, _)) = self.unannounced(id) {
             notices.push(Notice::Gateway(maker.lease, Reply::Wanted(maker.number)));
             // Its maker can go on with that stream alone. For any other it must swap, as anybody must.
-            let is_settled = body.is_none() || record.is_some_and(|it| it.owner.is_some());
+            let is_settled = body.is_none()
+                || record.is_some_and(|it| it.owner.is_some() && !it.yields_to(now, body));
             if first_owner.is_none() && !(is_settled && rules > FIRST_RULES) {
                 return Outcome::Waiting;
             }
@@ -336,7 +358,7 @@ impl Table {
         }
         self.lease(lease).held.insert(id.key, false);
         let may_wait = id.made_up.is_none() && rules >= entry::CONTESTS_FROM_RULES;
-        self.records.upsert(now, id, |record| match record.hold(lease, body) {
+        self.records.upsert(now, id, |record| match record.hold(now, lease, body) {
             Ok(()) => {
                 record.owner = record.owner.take().or(first_owner);
                 Outcome::Owner(record.owner.clone().filter(|_| body.is_some()))
@@ -380,6 +402,7 @@ impl Table {
             other_streams: None,
             class: None,
             rendering: None,
+            is_sampled: None,
         })
     }
 
@@ -409,10 +432,9 @@ impl Table {
         outcome.unwrap_or(Outcome::Conflict)
     }
 
-    fn close(&mut self, lease: LeaseId, key: RequestKey, late_by: Option<Duration>, is_kept: bool) {
-        let (now, until) = (self.times.now, self.end_of_minute(late_by));
+    fn close(&mut self, lease: LeaseId, key: RequestKey, until: Option<Duration>, is_kept: bool) {
         self.lease(lease).held.remove(key);
-        self.records.update(now, key, |record| record.close(lease, until, is_kept));
+        self.records.update(self.times.now, key, |record| record.close(lease, until, is_kept));
     }
 
     /// When a minute ends that began so long ago. None if it is over.

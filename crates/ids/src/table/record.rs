@@ -8,7 +8,7 @@ use baton_protocol::{BodyDigest, Tenant};
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
 
-use crate::MEMORY;
+use crate::{Grace, MEMORY};
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub(super) struct Record {
@@ -34,6 +34,9 @@ pub(super) struct Record {
     /// How many of its cancels may yet get their 200. It lasts while there is one.
     #[n(8)]
     unanswered: Option<NonZeroU32>,
+    /// Its sampled answer is kept until that second, if only for its own body.
+    #[n(9)]
+    kept_until_s: Option<NonZeroU32>,
 }
 
 /// A gateway with a connection for the ID.
@@ -67,6 +70,7 @@ impl Record {
             is_restored: false,
             is_surplus: false,
             unanswered: None,
+            kept_until_s: None,
         }
     }
 
@@ -82,10 +86,48 @@ impl Record {
         self.owner.as_ref().map(|it| it.version)
     }
 
-    pub(super) fn is_live(&self, now: Duration) -> bool {
+    pub(super) fn is_live(&self, now: Duration, grace: Option<Grace>) -> bool {
         !self.holders.is_empty()
             || self.unanswered.is_some()
-            || (now < self.expires_at && !self.is_surplus)
+            || (!self.is_surplus && (now < self.expires_at || self.is_graced(now, grace)))
+    }
+
+    pub(super) fn is_sampled(&self) -> bool {
+        !self.is_cancelled && self.owner.as_ref().is_some_and(|it| it.is_sampled == Some(true))
+    }
+
+    /// Whether no request has its body, and the last one's minute is over.
+    fn has_lapsed(&self, now: Duration) -> bool {
+        now >= self.expires_at && !self.holders.iter().any(|it| it.has_body)
+    }
+
+    fn is_graced(&self, now: Duration, grace: Option<Grace>) -> bool {
+        self.is_sampled()
+            && (self.kept_until_s.is_some_and(|it| now.as_secs() < it.get().into())
+                || grace.is_some_and(|it| it.covers(now, self.expires_at)))
+    }
+
+    /// Whether that body takes the ID from an answer that is kept past its minute.
+    pub(super) fn yields_to(&self, now: Duration, body: Option<BodyDigest>) -> bool {
+        self.has_lapsed(now) && self.body.zip(body).is_some_and(|(own, other)| own != other)
+    }
+
+    pub(super) fn keep_until(&mut self, time: Duration) {
+        let seconds = NonZeroU32::new(time.as_secs() as u32 + 1).filter(|_| self.is_sampled());
+        self.kept_until_s = self.kept_until_s.max(seconds);
+    }
+
+    pub(super) fn forget_grace(&mut self) {
+        self.kept_until_s = None;
+        self.owner.iter_mut().for_each(|it| it.is_sampled = None);
+    }
+
+    fn forget_body(&mut self) {
+        if self.is_sampled() {
+            // Or the next answer would have this one's grace.
+            self.expires_at = Duration::ZERO;
+        }
+        (self.body, self.owner, self.kept_until_s) = (None, None, None);
     }
 
     /// Whether its body would be forgotten if its holders had refused their requests.
@@ -94,20 +136,24 @@ impl Record {
     }
 
     /// Forgets what has expired. An upload keeps the record and its cancel, but not an earlier answer.
-    pub(super) fn expire(&mut self, now: Duration) {
-        if !self.is_live(now) {
+    pub(super) fn expire(&mut self, now: Duration, grace: Option<Grace>) {
+        if !self.is_live(now, grace) {
             *self = Self::new(self.tenant);
-        } else if now >= self.expires_at && !self.holders.iter().any(|it| it.has_body) {
-            (self.body, self.owner) = (None, None);
+        } else if self.has_lapsed(now) && !self.is_graced(now, grace) {
+            self.forget_body();
         }
     }
 
     /// Adds a holder, even if its body is refused.
     pub(super) fn hold(
         &mut self,
+        now: Duration,
         lease: LeaseId,
         body: Option<BodyDigest>,
     ) -> Result<(), Conflict> {
+        if self.yields_to(now, body) {
+            self.forget_body();
+        }
         let result = self.set_body(body);
         let has_body = body.is_some() && result.is_ok();
         match self.holders.iter_mut().find(|it| it.lease == lease) {
@@ -149,11 +195,23 @@ impl Record {
         lease: LeaseId,
         report: Report,
     ) -> Result<(), Conflict> {
+        // What is past its minute may be of an earlier use of the ID, so it never stands against what is not.
+        let is_graced = report.lasts == Some(Duration::ZERO) && report.is_sampled();
+        if is_graced && !self.has_lapsed(now) {
+            return Ok(());
+        }
+        let is_outdated =
+            self.is_restored && self.has_lapsed(now) && report.body.is_some() && !is_graced;
+        if is_outdated || self.yields_to(now, report.body) {
+            self.forget_body();
+        }
         self.is_cancelled |= report.is_cancelled;
         let result = match report.lasts {
-            None => self.hold(lease, report.body),
+            None => self.hold(now, lease, report.body),
             Some(lasts) => {
-                self.expires_at = self.expires_at.max(now + lasts.min(MEMORY));
+                // Zero would mean that it never had a minute, and a table's time begins there.
+                let least = Duration::from_nanos(is_graced.into());
+                self.expires_at = self.expires_at.max(now + lasts.min(MEMORY)).max(least);
                 self.set_body(report.body)
             }
         };

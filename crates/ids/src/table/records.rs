@@ -13,6 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::entry::Limits;
 use super::record::Record;
+use crate::Grace;
 
 const SHARD_BITS: u32 = 12;
 
@@ -32,6 +33,8 @@ pub(super) struct Records {
     addresses: FxHashSet<Arc<str>>,
     /// Until then, a made-up ID with no record may be one that there was no room to remember.
     pub(super) overflows_until: Duration,
+    /// None under rules that have none.
+    pub(super) grace: Option<Grace>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -72,7 +75,7 @@ impl Records {
     }
 
     pub(super) fn get(&self, now: Duration, key: RequestKey) -> Option<&Record> {
-        self.shards.get(&shard_of(key))?.get(&key).filter(|it| it.is_live(now))
+        self.shards.get(&shard_of(key))?.get(&key).filter(|it| it.is_live(now, self.grace))
     }
 
     pub(super) fn has_room_for_id(&self, limits: Limits, tenant: Tenant) -> bool {
@@ -112,9 +115,9 @@ impl Records {
         if record.is_cancelled {
             self.cancels.remove(record.tenant);
         }
-        record.expire(now);
+        record.expire(now, self.grace);
         let result = change(record);
-        if !record.is_live(now) {
+        if !record.is_live(now, self.grace) {
             self.overflows_until = self.overflows_until.max(record.expires_at);
             self.records.remove(record.tenant);
             shard.swap_remove(&key);
@@ -128,6 +131,13 @@ impl Records {
     pub(super) fn forget_answer(&mut self, key: RequestKey) {
         if let Some(record) = self.shards.get_mut(&shard_of(key)).and_then(|it| it.get_mut(&key)) {
             record.count_unanswered(-1);
+        }
+    }
+
+    /// Makes them what a replica with earlier rules has, which has copied none of this.
+    pub(super) fn forget_grace(&mut self) {
+        if self.grace.take().is_some() {
+            self.shards.values_mut().flat_map(Shard::values_mut).for_each(Record::forget_grace);
         }
     }
 
@@ -160,7 +170,7 @@ impl Records {
             }
             let Some(shard) = self.shards.get_mut(&number) else { continue };
             for index in (0..shard.len()).rev() {
-                if shard[index].is_live(now) {
+                if shard[index].is_live(now, self.grace) {
                     continue;
                 }
                 let (_, record) = shard.swap_remove_index(index).expect("it has just been read");

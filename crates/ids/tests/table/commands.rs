@@ -51,7 +51,7 @@ fn report(report: Report) -> Command {
 }
 
 fn renew(log: &mut Log, gateway: u64) -> Renewal {
-    match log.run(gateway, Renew(0, None)) {
+    match log.run(gateway, Renew(0, None, None)) {
         Some(Outcome::Renewed(renewal)) => *renewal,
         other => panic!("{other:?}"),
     }
@@ -130,7 +130,7 @@ fn a_silent_gateway_holds_up_only_its_own_ids_and_only_for_its_lease() {
     log.pass(LEASE - ms(1));
     renew(&mut log, 2);
     check(&mut log, [(0, 2, Cancel(a, None, None), Waiting), (1, 2, Cancel(a, None, None), Done)]);
-    assert_eq!(log.run(1, Renew(0, None)), None);
+    assert_eq!(log.run(1, Renew(0, None, None)), None);
     assert_eq!(log.told.pop(), Some((1, Reply::LeaseEnded(TABLE))));
 }
 
@@ -207,7 +207,7 @@ fn a_made_up_id_belongs_to_its_maker_until_it_is_announced() {
         (0, 2, Cancel(made_up(9, 4), None, None), Done),
     ];
     check(&mut log, rows);
-    log.run(1, Renew(5, None));
+    log.run(1, Renew(5, None, None));
     check(
         &mut log,
         [

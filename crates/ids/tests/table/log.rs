@@ -135,6 +135,7 @@ pub fn owner(gateway: u64, count: u32) -> Owner {
         other_streams: None,
         class: None,
         rendering: None,
+        is_sampled: None,
     }
 }
 

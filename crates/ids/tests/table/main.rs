@@ -7,6 +7,7 @@ mod client;
 mod commands;
 mod fleet;
 mod forecasts;
+mod grace;
 mod leases;
 mod log;
 mod model;

@@ -158,7 +158,7 @@ impl Draws {
             75..78 => Command::Cancel(id, None, None),
             78..82 => Command::Announce(self.one_of(&[6, 70])),
             82 if count == 1 => Command::Release(lease(gateway % 3 + 1)),
-            82..100 => Command::Renew(0, None),
+            82..100 => Command::Renew(0, None, None),
             _ => Command::Report(Box::new(Report {
                 id,
                 body,

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::{
-    CallerId, Detach, Failure, LOG_LIFETIME, Logprobs, Owner, Park, ParkedLog, Priority, Reply,
-    RequestKey, Standing, StreamId,
+    CallerId, Detach, Failure, GRACE_MAX, LOG_LIFETIME, Logprobs, Owner, Park, ParkedLog, Priority,
+    Reply, RequestKey, Standing, StreamId,
 };
 use rustc_hash::FxHashMap;
 
@@ -50,6 +50,8 @@ pub struct Parked<P> {
     page_lists: Budget,
     /// None expires before then, since a gateway that has gone cannot say which are still wanted.
     kept_until: Duration,
+    /// For so much longer, a log that has expired stays unless its room is needed.
+    grace: Duration,
 }
 
 struct Record<P> {
@@ -67,11 +69,21 @@ impl<P> Default for Parked<P> {
             logs: Budget::new(LOG_BYTES_MAX),
             page_lists: Budget::new(PAGE_LIST_BYTES_MAX),
             kept_until: Duration::ZERO,
+            grace: Duration::ZERO,
         }
     }
 }
 
 impl<P: PageList> Parked<P> {
+    /// For an engine that samples. A worker cannot tell whose clients are unable to renew their logs.
+    pub fn allow_grace(&mut self) {
+        self.grace = GRACE_MAX;
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { grace: self.grace, ..Self::default() };
+    }
+
     pub fn len(&self) -> usize {
         self.by_owner.len()
     }
@@ -98,7 +110,7 @@ impl<P: PageList> Parked<P> {
         self.page_lists.charge(account.tenant, serial, stream.pages.heap_bytes());
         self.records.insert(serial, Record { parked_at: now, stream: Box::new(stream) });
         while let Some(victim) = self.logs.victim() {
-            self.take(victim);
+            self.take(self.expired_by(now).unwrap_or(victim));
         }
         while let Some(victim) = self.page_lists.victim() {
             self.take_pages(victim);
@@ -176,15 +188,19 @@ impl<P: PageList> Parked<P> {
     }
 
     pub fn expire(&mut self, now: Duration) {
-        while let Some((&oldest, record)) = self.records.first_key_value()
-            && record.expires_at().max(self.kept_until) <= now
-        {
+        while let Some(oldest) = self.expired_by(now.saturating_sub(self.grace)) {
             self.take(oldest);
         }
     }
 
     pub fn expires_at(&self) -> Option<Duration> {
-        Some(self.records.values().next()?.expires_at().max(self.kept_until))
+        Some(self.records.values().next()?.expires_at().max(self.kept_until) + self.grace)
+    }
+
+    /// The oldest, if its lifetime was over by then.
+    fn expired_by(&self, time: Duration) -> Option<u64> {
+        let (&oldest, record) = self.records.first_key_value()?;
+        (record.expires_at().max(self.kept_until) <= time).then_some(oldest)
     }
 
     fn serial_of(&self, id: StreamId, key: RequestKey) -> Option<u64> {

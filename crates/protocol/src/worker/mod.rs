@@ -28,5 +28,8 @@ pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(12);
 /// apart. If its gateway dies before the next, a client has 30 s more to resume.
 pub const LOG_LIFETIME: Duration = Duration::from_secs(65);
 
+/// For how much longer, at most, a sampled answer waits for a client that cannot renew it.
+pub const GRACE_MAX: Duration = Duration::from_secs(30 * 60);
+
 /// How often a gateway sends [`Call::CheckIn`].
 pub const CHECK_IN_INTERVAL: Duration = Duration::from_secs(1);

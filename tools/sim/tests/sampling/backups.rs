@@ -411,6 +411,15 @@ fn retries_that_are_refused_keep_the_copy_at_a_holder_or_at_the_first_gateway() 
     }
 }
 
+#[test]
+fn a_lost_zones_backup_waits_for_a_client_that_is_slow_to_notice() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    fleet.run(300 * SECOND);
+    fleet.rest(OTHERS[0], &start).answer();
+}
+
 mod known_issues {
     use super::*;
 

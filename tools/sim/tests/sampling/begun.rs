@@ -1,5 +1,8 @@
 //! An answer that has begun goes on wherever it can, and is no new request there.
 
+use baton_protocol::table::{LeaseId, Version};
+use baton_protocol::{AttemptId, peer};
+
 use super::*;
 
 #[test]
@@ -171,12 +174,26 @@ fn an_ended_answer_that_is_still_being_read_is_given_back_to_its_restarted_decod
     assert_eq!(fleet.rest("g1", &start).answer(), answer);
 }
 
-/// Refused retries keep the first gateway's short log cached for longer than the table knows its ID.
+/// Late word of refused retries keeps the first gateway's short log for longer than the table knows its ID.
 #[test]
 fn a_resume_does_not_go_on_from_a_log_that_has_no_owner() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
     fleet.rest("g1", &start).answer();
+    let wanted = Some((chat().key, chat().body, Version::first_of(LeaseId::new(1))));
+    for _ in 0..7 {
+        let call = peer::Call::BackUp { id: AttemptId(0), backups: vec![], sender: None, wanted };
+        fleet.gateways.get_mut("g0").unwrap().handle_peer_call(fleet.now, call);
+        fleet.run(10 * SECOND);
+    }
+    fleet.rest("g0", &start).assert_failed_with(LOST);
+}
+
+#[test]
+fn a_resume_at_its_first_gateway_has_the_later_ending_after_a_long_cut() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    let answer = fleet.rest("g1", &start).answer();
     fleet.sever("g0", TABLE);
     for _ in 0..7 {
         fleet.run(10 * SECOND);
@@ -184,7 +201,7 @@ fn a_resume_does_not_go_on_from_a_log_that_has_no_owner() {
     }
     fleet.heal();
     fleet.run(3 * SECOND);
-    fleet.rest("g0", &start).assert_failed_with(LOST);
+    assert_eq!(fleet.rest("g0", &start).answer(), answer);
 }
 
 #[test]
@@ -202,24 +219,35 @@ fn a_resume_has_its_status_while_a_long_answer_is_drawn_again() {
     fleet.read_all(resume).answer();
 }
 
+#[test]
+fn an_answer_outlives_an_outage_of_the_table_while_its_client_retries() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.sever("g1", TABLE);
+    for _ in 0..7 {
+        fleet.run(10 * SECOND);
+        fleet.rest("g1", &start).assert_failed_with("does not answer");
+    }
+    fleet.heal();
+    fleet.run(5 * SECOND);
+    let again = fleet.whole("g1", &chat()).answer();
+    assert!(again.starts_with(&start.tokens), "it got another text");
+}
+
+#[test]
+fn an_answer_outlives_a_gateway_that_is_paused_past_its_lease() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    let paused = fleet.gateways.remove_entry("g0");
+    fleet.run(670 * SECOND);
+    fleet.gateways.extend(paused);
+    let start = fleet.read_all(client);
+    fleet.rest("g1", &start).answer();
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "it got another text")]
-    fn an_answer_outlives_an_outage_of_the_table_while_its_client_retries() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.sever("g1", TABLE);
-        for _ in 0..7 {
-            fleet.run(10 * SECOND);
-            fleet.rest("g1", &start).assert_failed_with("does not answer");
-        }
-        fleet.heal();
-        fleet.run(5 * SECOND);
-        let again = fleet.whole("g1", &chat()).answer();
-        assert!(again.starts_with(&start.tokens), "it got another text");
-    }
 
     #[test]
     #[should_panic(expected = "cannot be found")]
@@ -232,19 +260,6 @@ mod known_issues {
         fleet.remove(home);
         fleet.run(10 * SECOND);
         fleet.kill("g0");
-        fleet.rest("g1", &start).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be continued")]
-    fn an_answer_outlives_a_gateway_that_is_paused_past_its_lease() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &chat());
-        fleet.read(client, 10);
-        let paused = fleet.gateways.remove_entry("g0");
-        fleet.run(670 * SECOND);
-        fleet.gateways.extend(paused);
-        let start = fleet.read_all(client);
         fleet.rest("g1", &start).answer();
     }
 

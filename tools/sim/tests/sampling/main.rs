@@ -6,6 +6,7 @@ mod begun;
 mod bodies;
 mod cache_hits;
 mod fleet;
+mod grace;
 mod harm;
 mod limits;
 mod no_table;

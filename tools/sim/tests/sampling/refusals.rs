@@ -51,14 +51,9 @@ fn retries_that_are_refused_unparsed_keep_every_choice() {
     [first, second].iter().for_each(|it| assert_goes_on(&mut fleet, it));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it has got another text")]
-    fn retries_that_are_refused_with_their_bodies_unread_keep_their_answer() {
-        let (mut fleet, first) = begin_beside_a_draining_gateway();
-        for_three_minutes(&mut fleet, |it| _ = it.refuse("g2", &chat(), Duration::ZERO));
-        assert_goes_on(&mut fleet, &first);
-    }
+#[test]
+fn retries_that_are_refused_with_their_bodies_unread_keep_their_answer() {
+    let (mut fleet, first) = begin_beside_a_draining_gateway();
+    for_three_minutes(&mut fleet, |it| _ = it.refuse("g2", &chat(), Duration::ZERO));
+    assert_goes_on(&mut fleet, &first);
 }

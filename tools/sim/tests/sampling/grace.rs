@@ -1,0 +1,112 @@
+//! A sampled answer outlasts its minute if its client could not renew it, and only for its own body.
+
+use super::*;
+
+#[track_caller]
+fn assert_is_kept(fleet: &mut Fleet, start: &Client) {
+    let again = fleet.whole("g1", &start.chat).answer();
+    assert!(again.starts_with(&start.tokens), "it got another text");
+}
+
+/// TCP's last wait is about as long as the cut.
+#[test]
+fn an_answer_waits_for_a_client_that_hears_of_a_cut_long_after_its_end() {
+    for seconds in [40, 55, 110] {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        fleet.read(client, 10);
+        fleet.cut_off("g0");
+        let start = fleet.hang_up_after(client, 10);
+        fleet.run(seconds * SECOND);
+        fleet.heal();
+        fleet.run((seconds + 30) * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+}
+
+#[test]
+fn an_answer_outlives_a_long_outage_that_ends_with_a_new_table() {
+    for has_only_its_gateway in [false, true] {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.cut_off(TABLE);
+        fleet.run(150 * SECOND);
+        fleet.lose_the_table();
+        fleet.heal();
+        fleet.run(100 * SECOND);
+        if has_only_its_gateway {
+            fleet.restart_decodes()
+        } else {
+            fleet.kill("g0")
+        }
+        assert_is_kept(&mut fleet, &start);
+    }
+}
+
+#[test]
+fn a_gateway_keeps_the_last_log_while_another_is_out_of_touch() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.restart_decodes();
+    fleet.sever("g1", TABLE);
+    fleet.run(200 * SECOND);
+    fleet.heal();
+    fleet.run(3 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
+#[test]
+fn another_body_has_the_id_of_an_answer_that_is_kept_past_its_minute() {
+    let other = chat_of("id", TokenId(10));
+    for is_silent in [false, true] {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.first_tokens("g0", &chat());
+        if is_silent {
+            fleet.kill("g2");
+        }
+        for _ in 0..62 {
+            fleet.refuse("g1", &other, Duration::ZERO);
+            fleet.run(SECOND);
+        }
+        let start = fleet.first_tokens("g1", &other);
+        fleet.whole("g0", &chat()).assert_failed_with("another body");
+        // The first gateway may restore the earlier answer.
+        fleet.lose_the_table();
+        fleet.run(63 * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+}
+
+#[test]
+fn an_id_is_new_to_its_own_body_once_its_client_has_had_a_whole_minute() {
+    let mut fleet = Fleet::new(&PAIR);
+    let chat = Chat { sampling: Sampling { seed: None, ..chat().sampling }, ..chat() };
+    let first = fleet.whole("g0", &chat).answer();
+    fleet.sever("g1", TABLE);
+    fleet.run(10 * SECOND);
+    fleet.heal();
+    fleet.run(75 * SECOND);
+    assert_ne!(fleet.whole("g1", &chat).answer(), first);
+}
+
+#[test]
+fn retries_that_time_out_keep_their_answer() {
+    for has_only_its_gateway in [false, true] {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.kill("p0");
+        for _ in 0..8 {
+            fleet.run(10 * SECOND);
+            let retry = fleet.whole("g1", &Chat { timeout: Some(SECOND / 5), ..chat() });
+            assert_eq!(retry.ending, Some(Err(Error::TIMEOUT)));
+        }
+        if has_only_its_gateway {
+            fleet.restart_decodes()
+        } else {
+            fleet.start("g0")
+        }
+        ["p0", "g1"].into_iter().for_each(|it| fleet.start(it));
+        fleet.run(3 * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+}
