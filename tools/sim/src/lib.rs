@@ -45,6 +45,8 @@ mod regressions;
 pub mod rig;
 #[cfg(test)]
 mod rival_tests;
+#[cfg(test)]
+mod role_tests;
 mod samples;
 mod scenario;
 mod setup;

@@ -80,12 +80,12 @@ impl Router {
         self.engine(link) == Some(engine) && self.capabilities(link).takes_logs == Some(true)
     }
 
-    /// Any decode node that can keep a log of that engine.
+    /// Any decode node that can keep a log of that engine, or else a prefill node that can decode.
     pub(crate) fn choose_keeper(&self, engine: EngineDigest, attempt: AttemptId) -> Option<LinkId> {
-        let able = self
-            .with_role(Role::Decode)
-            .filter(|it| it.takes_work() && self.takes_log(it.id, engine));
-        able.map(|it| it.id).max_by_key(|it| Affinity::Random(attempt.0).rank(it.node))
+        let able = self.links.iter().filter(|it| it.takes_work() && it.can_do(Role::Decode));
+        let able = able.filter(|it| self.takes_log(it.id, engine));
+        let lot = Affinity::Random(attempt.0);
+        able.max_by_key(|it| (it.member.role == Role::Decode, lot.rank(it.id.node))).map(|it| it.id)
     }
 
     /// The prefill node that every gateway prefers for that affinity, if this one may have to dial it.

@@ -1,6 +1,6 @@
 //! The neighbours, by the stage that each is doing now.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 use baton_cluster::topology::Neighbourhood;
@@ -9,20 +9,20 @@ use baton_protocol::{NodeId, Zone};
 use super::affinity::Affinity;
 use crate::hash::{mix, scale};
 
-/// A request ranks the prefilling workers of one group, so that its cost does not grow with the fleet.
-const PREFILLS_PER_GROUP_MAX: usize = 96;
+/// A request ranks the prefilling workers of one shard, so that its cost does not grow with the fleet.
+const PREFILLS_PER_SHARD_MAX: usize = 96;
 
-/// If too few of those can be reached, it goes on to the next group.
-const GROUPS_TRIED_MAX: usize = 4;
+/// If too few of those can be reached, it goes on to the next shard.
+const SHARDS_TRIED_MAX: usize = 4;
 
 /// With the column that it sends to. One that was started as decode may send to any in its zone.
 type Prefiller = (NodeId, Option<usize>);
 
 #[derive(Default)]
 pub(super) struct Teams {
-    /// In the order of their groups.
+    /// In the order of their shards.
     pub(super) prefilling: Vec<Prefiller>,
-    groups: usize,
+    shards: usize,
     /// Every gateway sends prompts to a prefill node, and only a few to a released decode node. So each
     /// of those few must send it that many times as much.
     released_weight: f32,
@@ -33,22 +33,6 @@ pub(super) struct Teams {
 }
 
 impl Teams {
-    /// The workers that can change stage, in the order in which they decode: those that were started
-    /// to, beginning with one from each column, and then the others. Returns also how many the first are.
-    pub(super) fn order(
-        neighbourhood: &Neighbourhood,
-        is_elastic: impl Fn(NodeId) -> bool,
-    ) -> (Vec<NodeId>, usize) {
-        let first_of = |column: &Vec<NodeId>| column.iter().copied().find(|&it| is_elastic(it));
-        let mut order = Vec::from_iter(neighbourhood.columns.iter().filter_map(first_of));
-        let rest =
-            neighbourhood.decodes.iter().filter(|&&it| is_elastic(it) && !order.contains(&it));
-        order.extend(Vec::from_iter(rest));
-        let started_as_decode = order.len();
-        order.extend(neighbourhood.own_prefills.iter().filter(|&&node| is_elastic(node)));
-        (order, started_as_decode)
-    }
-
     /// Everyone does the stage that it was started for, but for those that have `changed`. Other
     /// gateways decide for the prefill nodes of their rows, so one that `has_streams` is left alone.
     pub(super) fn new(
@@ -65,8 +49,8 @@ impl Teams {
         let mut teams = Self {
             prefilling: released.map(|node| (node, None)).collect(),
             released_weight,
-            // A power of two, so that it seldom changes, and then each group only splits.
-            groups: prefills.len().div_ceil(PREFILLS_PER_GROUP_MAX).next_power_of_two(),
+            // A power of two, so that it seldom changes, and then each shard only splits.
+            shards: prefills.len().div_ceil(PREFILLS_PER_SHARD_MAX).next_power_of_two(),
             decoding: columns.iter().map(stay).collect(),
             zones: zones.clone(),
         };
@@ -77,27 +61,35 @@ impl Teams {
                 teams.prefilling.push((node, Some(column)));
             }
         }
-        teams.prefilling.sort_by_key(|&(node, _)| group_of(node, teams.groups));
+        teams.prefilling.sort_by_key(|&(node, _)| shard_of(node, teams.shards));
         teams
     }
 
     /// The column that a worker sends to, if it is bound to one.
     pub(super) fn column_of(&self, node: NodeId) -> Option<usize> {
-        self.group(group_of(node, self.groups)).iter().find(|it| it.0 == node)?.1
+        self.shard(shard_of(node, self.shards)).iter().find(|it| it.0 == node)?.1
     }
 
     pub(super) fn columns_in(&self, zone: &Option<Zone>) -> Range<usize> {
         self.zones.partition_point(|it| it < zone)..self.zones.partition_point(|it| it <= zone)
     }
 
+    /// Counting only those workers.
+    pub(super) fn has_a_column_with_one_stage(&self, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let prefilling = self.prefilling.iter().filter(|it| is_counted(it.0));
+        let sent_to = BTreeSet::from_iter(prefilling.filter_map(|it| it.1));
+        let decodes = |team: &Vec<NodeId>| team.iter().any(|&it| is_counted(it));
+        self.decoding.iter().enumerate().any(|(it, team)| decodes(team) != sent_to.contains(&it))
+    }
+
     pub(super) fn has_several_zones(&self) -> bool {
         self.zones.first() != self.zones.last()
     }
 
-    fn group(&self, group: usize) -> &[Prefiller] {
+    fn shard(&self, shard: usize) -> &[Prefiller] {
         let start =
-            |group| self.prefilling.partition_point(|it| group_of(it.0, self.groups) < group);
-        &self.prefilling[start(group)..start(group + 1)]
+            |shard| self.prefilling.partition_point(|it| shard_of(it.0, self.shards) < shard);
+        &self.prefilling[start(shard)..start(shard + 1)]
     }
 
     fn rank(&self, affinity: Affinity, (node, column): Prefiller) -> u64 {
@@ -109,30 +101,30 @@ impl Teams {
         }
     }
 
-    /// The workers of a prompt's groups, in the order in which that prompt prefers them.
+    /// The workers of a prompt's shards, in the order in which that prompt prefers them.
     pub(super) fn ranked(&self, affinity: Affinity) -> impl Iterator<Item = Prefiller> {
-        self.groups_for(affinity).flat_map(move |group| {
-            let ranks = group.iter().map(|&it| (self.rank(affinity, it), it));
+        self.shards_for(affinity).flat_map(move |shard| {
+            let ranks = shard.iter().map(|&it| (self.rank(affinity, it), it));
             let mut ranks = BinaryHeap::from_iter(ranks);
             std::iter::from_fn(move || Some(ranks.pop()?.1))
         })
     }
 
-    /// The groups that a prompt may use, its own first. That one is drawn in proportion to its size,
+    /// The shards that a prompt may use, its own first. That one is drawn in proportion to its size,
     /// so every worker gets an equal share.
-    pub(super) fn groups_for(&self, affinity: Affinity) -> impl Iterator<Item = &[Prefiller]> {
-        let Self { prefilling, groups, .. } = self;
+    pub(super) fn shards_for(&self, affinity: Affinity) -> impl Iterator<Item = &[Prefiller]> {
+        let Self { prefilling, shards, .. } = self;
         let drawn = prefilling.get(affinity.place(prefilling.len()));
-        let first = drawn.map_or(0, |&(node, _)| group_of(node, *groups));
-        let in_turn = (first..*groups).chain(0..first).take(GROUPS_TRIED_MAX);
-        in_turn.map(|group| self.group(group))
+        let first = drawn.map_or(0, |&(node, _)| shard_of(node, *shards));
+        let in_turn = (first..*shards).chain(0..first).take(SHARDS_TRIED_MAX);
+        in_turn.map(|shard| self.shard(shard))
     }
 }
 
-/// By a hash that has nothing to do with the grid's columns, rows or hubs. So a group reaches every
+/// By a hash that has nothing to do with the grid's columns, rows or hubs. So a shard reaches every
 /// column, and has its part of this gateway's released workers.
-fn group_of(node: NodeId, groups: usize) -> usize {
-    scale(mix(!node.0), groups)
+fn shard_of(node: NodeId, shards: usize) -> usize {
+    scale(mix(!node.0), shards)
 }
 
 #[cfg(test)]
@@ -150,9 +142,9 @@ mod tests {
             });
         let first_choice = |prompt: u64| {
             let affinity = Affinity::Prefix(mix(!prompt));
-            let group = teams.groups_for(affinity).next().unwrap();
-            assert!(group.len() <= 3 * PREFILLS_PER_GROUP_MAX / 2);
-            group.iter().map(|it| it.0).max_by_key(|&node| affinity.rank(node)).unwrap()
+            let shard = teams.shards_for(affinity).next().unwrap();
+            assert!(shard.len() <= 3 * PREFILLS_PER_SHARD_MAX / 2);
+            shard.iter().map(|it| it.0).max_by_key(|&node| affinity.rank(node)).unwrap()
         };
         (0..200_000).map(first_choice).collect()
     }

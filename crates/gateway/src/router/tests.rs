@@ -61,7 +61,7 @@ pub(super) fn welcome(pulls: bool) -> Reply {
     })
 }
 
-fn demand_of(conversation: u64) -> Demand {
+pub(super) fn demand_of(conversation: u64) -> Demand {
     Demand {
         location: None,
         account: Account::ordinary(Tenant::named(b"a")),

@@ -44,21 +44,12 @@ impl WorkerInfo {
         }
     }
 
-    pub fn can_send_to(&self, other: &Self) -> bool {
-        self.layout == other.layout
-            && self.capabilities.is_plaintext == other.capabilities.is_plaintext
-            && self.capabilities.is_rdma == other.capabilities.is_rdma
-    }
-
-    /// For an operator. It is the same for two workers if pages can go between them.
+    /// For an operator. Pages can go between two workers exactly if this is the same for both.
     pub fn describe_pages(&self) -> Arc<str> {
-        match self.capabilities {
-            Capabilities { is_rdma: true, .. } => format!("{}, over RDMA", self.layout).into(),
-            Capabilities { is_plaintext: true, .. } => {
-                format!("{}, in plain text", self.layout).into()
-            }
-            _ => self.layout.clone(),
-        }
+        let Capabilities { is_rdma, is_plaintext, .. } = self.capabilities;
+        let transport = if is_rdma { ", over RDMA" } else { "" };
+        let encryption = if is_plaintext { ", in plain text" } else { "" };
+        format!("{}{transport}{encryption}", self.layout).into()
     }
 }
 
@@ -100,4 +91,7 @@ pub struct Capabilities {
     /// It takes [`crate::Reserve::reopens`].
     #[n(18)]
     pub counts_takeovers: Option<bool>,
+    /// If it is elastic, it takes a [`crate::Call::Prefill`] whose destination is itself.
+    #[n(25)]
+    pub sends_to_itself: Option<bool>,
 }

@@ -1,5 +1,5 @@
-//! Which workers can be used at all. Pages go only between workers with the same layout and encryption, so each
-//! such group needs a worker for each stage. A worker calls nobody, and has to be told.
+//! Which workers can be used at all. A [group](super::groups) needs a worker for each stage, unless only
+//! [the last](super::last_worker) is left. A worker calls nobody, and has to be told.
 //!
 //! Pages take another path than calls do, so a worker counts as able to decode only once another has
 //! reached its NIC. That is asked once in its life: proxies act on `/health`, so a fault must not fail it.
@@ -7,19 +7,25 @@
 //! Where pages are pulled, the path begins at prefill's sidecars, which no call reaches either. So both
 //! stages must have moved a page: a request's, or else a sample whose handle the gateway passes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_protocol::{Call, NodeId, Role};
 
 use super::Router;
 use super::choice::WorkerLink;
+use super::groups::GroupId;
+use super::last_worker::last_of_their_weights;
 use super::worker::Worker;
 use crate::links::Link;
 
-/// The workers that can exchange pages.
+/// A worker that has had no other to dial its NIC for this long dials it itself.
+const OWN_DIAL_AFTER: Duration = Duration::from_secs(5);
+
+/// Those of a group's workers that take work.
 #[derive(Default)]
-struct Group {
+struct Staff {
     workers: usize,
     /// Of the best of those that can prefill: whether it has no path left to prove.
     best_prefill: Option<bool>,
@@ -27,7 +33,7 @@ struct Group {
     best_decode: Option<(bool, bool)>,
 }
 
-impl Group {
+impl Staff {
     fn has_both_stages(&self) -> bool {
         self.workers >= 2 && self.best_prefill.is_some() && self.best_decode.is_some()
     }
@@ -42,16 +48,25 @@ impl Group {
 impl Router {
     pub(crate) fn is_ready(&self) -> bool {
         (self.has_met_everyone || self.has_tried_everyone())
-            && self.groups().values().any(Group::can_serve)
+            && (self.staffs().values().any(Staff::can_serve)
+                || self.working_alone().any(|it| it.node.unreached_nic.is_none()))
+    }
+
+    /// The workers that do both stages of new requests, since no two can work together.
+    pub(super) fn working_alone(&self) -> impl Iterator<Item = &Link<Worker>> {
+        let has_a_pair = self.staffs().values().any(Staff::has_both_stages);
+        let last = (!has_a_pair).then(|| last_of_their_weights(&self.links));
+        last.into_iter().flatten().filter(|it| it.takes_work())
     }
 
     /// For an operator.
     pub(crate) fn describe_workers(&self) -> String {
         let listed = self.listed.values().filter(|it| it.role != Role::Gateway).count();
         let linked = self
-            .groups()
+            .staffs()
             .into_iter()
-            .map(|(layout, it)| format!(", {} linked with {layout}", it.workers));
+            .map(|(id, it)| format!(", {} linked with {}", it.workers, self.groups[id].pages));
+        let linked = BTreeSet::from_iter(linked).into_iter();
         let unreached = self.links.iter().filter(|it| it.takes_work());
         let unreached = unreached.filter_map(|it| it.node.unreached_nic.as_ref()).take(1);
         let unreached = unreached.map(|nic| format!("; none has reached the NIC at {nic}"));
@@ -60,14 +75,16 @@ impl Router {
 
     /// Tells each worker for which the verdict has changed.
     pub(super) fn send_verdicts(&mut self) {
-        let (groups, mut changed) = (self.groups(), Vec::new());
+        let (staffs, mut changed) = (self.staffs(), Vec::new());
+        let alone = Vec::from_iter(self.working_alone().map(|it| it.id));
         for link in self.links.iter_mut().filter(|link| link.takes_work()) {
             let Some(info) = &link.node.info else { continue };
-            let own = info.describe_pages();
-            let others = groups.keys().filter(|it| **it != own);
-            let others = others.map(|it| format!("; others have {it}"));
+            let own = &self.groups[link.node.group].pages;
+            let others = staffs.keys().filter(|&&it| it != link.node.group);
+            let others = others.map(|&it| format!("; others have {}", self.groups[it].pages));
             let verdict = match &link.node.unreached_nic {
-                _ if !groups[&own].has_both_stages() => Err(format!(
+                None if alone.contains(&link.id) => Ok(()),
+                _ if !staffs[&link.node.group].has_both_stages() => Err(format!(
                     "no worker for the other stage has {own}{}",
                     String::from_iter(others)
                 )),
@@ -103,10 +120,12 @@ impl Router {
         if is_unproved_source(link) {
             return self.links.tell(link.id, Call::StageSample);
         }
+        let is_alone = self.reviewed_at >= link.node.welcomed_at + OWN_DIAL_AFTER
+            && self.working_alone().any(|it| it.id == link.id);
         let senders = Vec::from_iter(self.links.iter().filter(|it| {
-            let is_like = it.node.info.as_ref().is_some_and(|its| its.can_send_to(info));
+            let is_like = it.node.group == link.node.group;
             let may_send = it.can_do(Role::Prefill) || info.capabilities.is_elastic;
-            it.id.node != node && it.takes_work() && is_like && may_send
+            (it.id.node != node || is_alone) && it.takes_work() && is_like && may_send
         }));
         let round = self.nic_rounds.wrapping_add((node.0 ^ self.me.0) as usize);
         if let Some(place) = round.checked_rem(senders.len()) {
@@ -122,9 +141,8 @@ impl Router {
     /// By each worker with which it would prove something.
     pub(super) fn have_sample_pulled(&mut self, source: NodeId, handle: &Arc<str>) {
         let Some(link) = self.links.get(source) else { return };
-        let Some(info) = &link.node.info else { return };
         let takers = self.links.iter().filter(|it| {
-            let is_like = it.node.info.as_ref().is_some_and(|its| info.can_send_to(its));
+            let is_like = it.node.group == link.node.group;
             let is_needed = is_unproved_source(link) || it.node.unreached_nic.is_some();
             it.takes_work() && it.can_do(Role::Decode) && is_like && is_needed
         });
@@ -133,21 +151,20 @@ impl Router {
         }
     }
 
-    fn groups(&self) -> BTreeMap<Arc<str>, Group> {
-        let mut groups = BTreeMap::<_, Group>::new();
+    fn staffs(&self) -> BTreeMap<GroupId, Staff> {
+        let mut staffs = BTreeMap::<_, Staff>::new();
         for link in self.links.iter().filter(|link| link.takes_work()) {
-            let Some(info) = &link.node.info else { continue };
-            let group = groups.entry(info.describe_pages()).or_default();
-            group.workers += 1;
+            let staff = staffs.entry(link.node.group).or_default();
+            staff.workers += 1;
             if link.can_do(Role::Prefill) {
-                group.best_prefill = group.best_prefill.max(Some(!is_unproved_source(link)));
+                staff.best_prefill = staff.best_prefill.max(Some(!is_unproved_source(link)));
             }
             if link.can_do(Role::Decode) {
                 let decode = (link.stage() == Role::Decode, link.node.unreached_nic.is_none());
-                group.best_decode = group.best_decode.max(Some(decode));
+                staff.best_decode = staff.best_decode.max(Some(decode));
             }
         }
-        groups
+        staffs
     }
 }
 

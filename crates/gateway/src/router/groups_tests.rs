@@ -1,0 +1,99 @@
+//! Roles and routes where workers differ.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_protocol::{Load, Member, NodeId, Reply, Role, TtftObjective, WorkerInfo};
+
+use super::Router;
+use super::tests::{demand_of, welcome};
+use crate::Action;
+
+/// The list has settled by then.
+const NOW: Duration = Duration::from_secs(6);
+
+/// Workers are named p0, p1 and so on, and d0, d1 and so on.
+fn fleet(
+    prefills: usize,
+    decodes: usize,
+    describe: impl Fn(&str, &mut WorkerInfo, &mut Load),
+) -> Router {
+    let me = Member::new("g0", Role::Gateway, "g0");
+    let mut router = Router::new(&me, NodeId(1), "model".into(), TtftObjective::default());
+    let prefills = (0..prefills).map(|it| (format!("p{it}"), Role::Prefill));
+    let workers = prefills.chain((0..decodes).map(|it| (format!("d{it}"), Role::Decode)));
+    let members = Vec::from_iter(workers.map(|(name, role)| Member::new(&*name, role, &*name)));
+    router.handle_members(Duration::ZERO, &members);
+    let dialled_at = NOW - Duration::from_millis(100);
+    router.tick(dialled_at);
+    for action in Vec::from_iter(router.poll_actions()) {
+        let Action::Dial(link, name) = action else { continue };
+        let Reply::Welcome(mut info) = welcome(false) else { unreachable!() };
+        let mut load = Load { free_tokens: 100_000, ..Load::default() };
+        describe(&name, &mut info, &mut load);
+        router.handle_link_up(dialled_at, link);
+        router.handle_reply(dialled_at, link, &Reply::Welcome(info));
+        router.handle_reply(dialled_at, link, &Reply::Load(load));
+    }
+    router.tick(NOW);
+    router
+}
+
+fn decodes_chosen(router: &Router) -> BTreeSet<String> {
+    let routes = (0..100).filter_map(|it| router.route(NOW, &demand_of(crate::hash::mix(it))).ok());
+    routes.map(|it| router.name(it.decode).to_string()).collect()
+}
+
+#[test]
+fn a_worker_with_a_fixed_role_staffs_its_stage() {
+    for (prefills, decodes, fixed) in [(1, 2, "p0"), (2, 1, "d0")] {
+        let router =
+            fleet(prefills, decodes, |name, info, _| info.capabilities.is_elastic = name != fixed);
+        let doing = [Role::Prefill, Role::Decode].map(|it| router.count_doing(it));
+        assert_eq!(doing, [prefills, decodes]);
+    }
+}
+
+#[test]
+fn a_group_whose_workers_all_started_for_one_stage_gets_work() {
+    let differences: [fn(&mut WorkerInfo); 3] = [
+        |it| it.layout = "other".into(),
+        |it| it.capabilities.is_plaintext = true,
+        |it| it.capabilities.is_rdma = true,
+    ];
+    for differ in differences {
+        for group in [["d1", "d2"], ["p1", "p2"]] {
+            let router = fleet(3, 3, |name, info, _| {
+                if group.contains(&name) {
+                    differ(info);
+                }
+            });
+            assert!(decodes_chosen(&router).iter().any(|it| group.contains(&&**it)), "{group:?}");
+        }
+    }
+}
+
+#[test]
+fn a_pair_gets_work_whichever_columns_of_the_grid_it_is_in() {
+    for prefill in ["p0", "p1"] {
+        let router = fleet(2, 200, |name, info, _| {
+            info.capabilities.is_elastic = false;
+            if [prefill, "d0"].contains(&name) {
+                info.layout = "other".into();
+            }
+        });
+        assert!(decodes_chosen(&router).contains("d0"), "with {prefill}");
+    }
+}
+
+#[test]
+fn a_group_that_is_full_gets_no_stream_while_another_has_room() {
+    let router = fleet(4, 4, |name, info, load| match name {
+        "p0" | "d0" => info.layout = "other".into(),
+        _ if name.starts_with('d') => {
+            (info.capabilities.is_elastic, load.decode_share) = (false, 1.0)
+        }
+        _ => info.capabilities.is_elastic = false,
+    });
+    assert_eq!(decodes_chosen(&router), ["d0".to_string()].into());
+}

@@ -1,0 +1,118 @@
+//! Elastic roles where not every worker can stand in for every other.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_lab::record::{Fate, Outcome, Record};
+use baton_lab::traffic::{Lane, Plan, PlanId, Traffic};
+use baton_protocol::Role;
+use baton_transport::FenceKind;
+
+use crate::Scenario;
+use crate::faults::Harm;
+use crate::models::{ModelSetup, Naming};
+use crate::setup::Setup;
+
+fn elastic(prefill: usize, decode: usize, pages: u32) -> Scenario {
+    let mut scenario = Scenario::calm(pages);
+    scenario.setup = Setup {
+        gateways: 1,
+        prefill,
+        decode,
+        prefill_pages: pages,
+        is_elastic: true,
+        ..scenario.setup
+    };
+    scenario
+}
+
+impl Scenario {
+    /// Prompts that share no prefix.
+    fn loaded(
+        mut self,
+        rate: f64,
+        [input_tokens, output_tokens]: [u32; 2],
+        during_s: Range<u64>,
+    ) -> Self {
+        let [start, end] = [during_s.start, during_s.end].map(Duration::from_secs);
+        let plans =
+            Traffic::Fixed { input_tokens, output_tokens }.plans(during_s.start, rate, Lane::WHOLE);
+        for (number, plan) in plans.enumerate() {
+            let due = start + Duration::from_secs_f64(number as f64 / rate);
+            if due >= end {
+                break;
+            }
+            self.scripts.push(Plan { id: PlanId(self.scripts.len() as u64), due, ..plan }.into());
+        }
+        self
+    }
+}
+
+/// By whichever version.
+fn is_finished(record: &Record) -> bool {
+    matches!(record.connections[0].outcome, Outcome::Finished(_))
+}
+
+#[test]
+fn a_burst_leaves_no_version_without_a_stage() {
+    for (prefill, decode) in [(4, 4), (4, 5), (3, 6)] {
+        let mut scenario = elastic(prefill, decode, 50_000).loaded(70.0, [8000, 5], 1..4).loaded(
+            45.0,
+            [8000, 5],
+            8..12,
+        );
+        scenario.setup.models = ModelSetup::dealt(prefill, decode, &[3.0, 1.0]);
+        scenario.setup.models.naming = Naming::None;
+        let mut world = scenario.world(false);
+        world.wait(Duration::from_secs(30), |world| world.clients.are_done());
+        let later = world.clients.tally.records.iter().filter(|it| it.due.as_secs() >= 8);
+        assert_eq!(later.filter(|it| is_finished(it)).count(), 180, "on {prefill} + {decode}");
+    }
+}
+
+#[test]
+fn pages_stay_in_small_zones_while_their_roles_change() {
+    for (prefill, decode) in [(3, 3), (6, 3), (3, 6)] {
+        let mut scenario = elastic(prefill, decode, 20_000).loaded(9.0, [16_000, 250], 1..26);
+        scenario.setup.zones = 3;
+        let (world, records) = scenario.play();
+        let across = world.hits().page_bytes_across_zones as f64 / world.hits().page_bytes as f64;
+        let served = records.iter().filter(|it| is_finished(it)).count();
+        println!("{prefill} + {decode}: {across} crossed, {served} served");
+        assert!(
+            across < 0.05 && served >= 221,
+            "{prefill} + {decode}: {across} crossed, {served} served"
+        );
+    }
+}
+
+#[test]
+fn the_last_worker_goes_on_with_every_stream_and_serves_new_requests() {
+    for lost in [Role::Prefill, Role::Decode] {
+        for harm in [Harm::Kill, Harm::Freeze, Harm::Drain] {
+            let mut scenario = elastic(1, 1, 400).asking(1000..1005, None).asking(5000..5005, None);
+            scenario.setup.host_pages = 400;
+            let harm = harm(scenario.setup.with_role(lost).next().unwrap());
+            let scenario = scenario.with(2000..100_000, harm);
+            scenario.must_pass();
+            let records = scenario.play().1;
+            assert!(records.iter().all(|it| it.fate() == Fate::Complete), "{scenario}");
+        }
+    }
+}
+
+#[test]
+fn the_last_worker_fences_the_pages_that_it_sends_itself() {
+    for fence in [FenceKind::Revoke, FenceKind::Drain] {
+        let mut scenario = elastic(1, 1, 100);
+        scenario.setup.fence = fence;
+        for after_ms in 0..60 {
+            let at_ms = 2000 + 100 * after_ms;
+            scenario = scenario.asking(at_ms..at_ms + 2, Some(after_ms));
+        }
+        let decode = scenario.setup.with_role(Role::Decode).next().unwrap();
+        let report = scenario.with(500..20_000, Harm::Kill(decode)).run(false);
+        assert_eq!(report.problems.first(), None);
+        assert!(report.hits.tickets_quarantined > 0 && report.hits.pages_sent > 0);
+    }
+}
