@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_lab::record::{Fate, Outcome, Record};
+use baton_lab::score::is_good;
 use baton_lab::traffic::{Lane, Plan, PlanId, Traffic};
 use baton_protocol::Role;
 use baton_transport::FenceKind;
@@ -114,5 +115,21 @@ fn the_last_worker_fences_the_pages_that_it_sends_itself() {
         let report = scenario.with(500..20_000, Harm::Kill(decode)).run(false);
         assert_eq!(report.problems.first(), None);
         assert!(report.hits.tickets_quarantined > 0 && report.hits.pages_sent > 0);
+    }
+}
+
+/// The streams fill the decode worker while one of the prefill workers has the long prompt.
+#[test]
+fn a_worker_does_not_turn_to_decode_in_the_middle_of_a_long_prompt() {
+    // A prompt's hash chooses its worker.
+    for second in 1..5 {
+        let mut scenario = elastic(2, 1, 40_000)
+            .loaded(1.0, [260_000, 5], second..second + 1)
+            .loaded(10.0, [10_000, 30], second + 1..second + 3);
+        scenario.setup.decode_pages = 19_000;
+        scenario.scripts.iter_mut().for_each(|it| it.plan.tenant.0 = 0);
+        let records = scenario.play().1;
+        let bad = records.iter().filter(|it| is_good(it) != Some(true));
+        assert_eq!(bad.count(), 0, "from second {second}");
     }
 }

@@ -125,8 +125,7 @@ impl Router {
         waiting.retain(|&(worker, _)| self.is_dialling(worker));
         self.waiting = waiting;
 
-        let room_wanted = (self.links_max() - self.neighbours) / 4;
-        let excess = (self.links.iter().len() + room_wanted).saturating_sub(self.links_max());
+        let excess = self.excess_links();
         let workers = self.links.iter_mut().map(|link| &mut link.node);
         let is_idle =
             |it: &&mut Worker| !it.is_neighbour && it.attempts == 0 && !it.is_corrupting(now);
@@ -143,6 +142,12 @@ impl Router {
     /// This model's part of [`LINKS_MAX`].
     pub(super) fn link_budget(&self) -> usize {
         (LINKS_MAX * self.fleet_share) as usize
+    }
+
+    /// How many links should go, to leave room for new guests.
+    pub(super) fn excess_links(&self) -> usize {
+        let room_wanted = (self.links_max() - self.neighbours) / 4;
+        (self.links.iter().len() + room_wanted).saturating_sub(self.links_max())
     }
 
     fn links_max(&self) -> usize {

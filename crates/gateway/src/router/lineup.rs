@@ -34,6 +34,7 @@ impl<'a> Lineup<'a> {
         let always_decoding = order.len();
         order.extend(decodes.into_iter().filter(|it| firsts.iter().all(|first| first.id != it.id)));
         order.extend(prefills);
+        order[always_decoding..].sort_by_key(|it| it.node.is_held_up);
         order.extend(fixed_prefills);
         Self { order, always_decoding }
     }

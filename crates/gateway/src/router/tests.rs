@@ -25,7 +25,7 @@ pub(super) fn idle_fleet(pulls: bool) -> Router {
     idle_fleet_of(3, pulls)
 }
 
-fn idle_fleet_of(decodes: usize, pulls: bool) -> Router {
+pub(super) fn idle_fleet_of(decodes: usize, pulls: bool) -> Router {
     let member = |name: &str, role| Member::new(name, role, name);
     let me = member("g0", Role::Gateway);
     let mut router = Router::new(&me, NodeId(1), "model".into(), TtftObjective::default());
