@@ -52,6 +52,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A link buried by retries](a-link-buried-by-retries.md)
 - [Room for one token](room-for-one-token.md)
 - [Roles in a grid](roles-in-a-grid.md)
+- [Goodput after the fixes to roles](goodput-after-the-fixes-to-roles.md)
 - [Finding a conversation, and keeping one copy of it](conversation-directory.md)
 - [Quicker roles, and which prompt is refused](roles-and-refusals.md)
 - [An admitted long prompt was failed for other tenants' prompts](long-prompts-that-give-way.md)

@@ -336,6 +336,11 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Each drain trusted the other's copy](each-drain-trusted-the-others-copy.md)
 - [`end-silent.sh` misread curl's errors](end-silent-misread-curls-errors.md)
 - [Lost packets to the leader caused 503s, and a lost table a late one](lost-packets-to-the-leader-caused-503s.md)
+- [One line between the stages, for workers that differ](one-line-for-workers-that-differ.md)
+- [The last worker served nothing](the-last-worker-served-nothing.md)
+- [Pages crossed between small zones](pages-crossed-small-zones.md)
+- [A worker turned to decode in the middle of a long prompt](a-worker-turned-to-decode-in-a-long-prompt.md)
+- [A redrawn grid looked like a gateway's death](a-redrawn-grid-looked-like-a-death.md)
 - [Panics and bounds from a review](panics-and-bounds-from-a-review.md)
 - [Refusals that never reached the table let an ID expire](refusals-that-never-reached-the-table.md)
 - [Refused retries kept the ID, and not the log](refused-retries-kept-the-id-and-not-the-log.md)

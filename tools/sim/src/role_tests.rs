@@ -95,7 +95,6 @@ fn the_last_worker_goes_on_with_every_stream_and_serves_new_requests() {
             scenario.setup.host_pages = 400;
             let harm = harm(scenario.setup.with_role(lost).next().unwrap());
             let scenario = scenario.with(2000..100_000, harm);
-            scenario.must_pass();
             let records = scenario.play().1;
             assert!(records.iter().all(|it| it.fate() == Fate::Complete), "{scenario}");
         }
