@@ -9,6 +9,7 @@ import xgrammar
 
 from .arguments import narrowed_arguments
 from .lengths import Rules, with_escapes
+from .ranges import with_ranges
 
 # A string of limited length is made of these. JSON allows no control character at all.
 LOOSE_CHARACTER, CHARACTER = r"[^\"\\\r\n]", r"[^\0-\x1f\"\\]"
@@ -110,7 +111,7 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             cures = {f"{it} ::= {bodies[it]}": f"{it} ::= bounded_{format}" for it in names}
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
-    narrow = narrowed_arguments(with_escapes(narrow, _read(narrow), CHARACTER))
+    narrow = with_ranges(narrowed_arguments(with_escapes(narrow, _read(narrow), CHARACTER)))
     if narrow == rules:
         return grammar
     # xgrammar prints `ée` as `\xe9e`, and would read that as one letter.

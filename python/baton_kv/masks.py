@@ -14,6 +14,8 @@ from vllm.v1.structured_output.utils import grammar_is_likely_lark
 from .grammars import mask_without, named_ids, names_a_special_token, narrowed, special_ids
 from .hooks import find
 from .patterns import respelled
+from .ranges import marked
+from .subschemas import rewritten
 from .reasoning import begin_grammars_as_told, follows_a_call
 
 # The trials' names for those of vLLM's kinds of grammar that may have patterns.
@@ -22,7 +24,7 @@ KINDS = {"JSON": "json_schema", "REGEX": "regex", "STRUCTURAL_TAG": "structural_
 
 def enforce_grammars() -> None:
     narrow_grammars()
-    respell_patterns()
+    rewrite_patterns_and_ranges()
     mask_special_tokens()
     begin_grammars_as_told()
     end_only_where_grammars_do()
@@ -42,12 +44,13 @@ def narrow_grammars() -> None:
     converting("structural_tag")
 
 
-def respell_patterns() -> None:
+def rewrite_patterns_and_ranges() -> None:
     compile = find(XgrammarBackend, "compile_grammar", "stop_token_ids")
 
     def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
         is_lark = kind == StructuredOutputOptions.GRAMMAR and grammar_is_likely_lark(text)
-        text = respelled("lark" if is_lark else KINDS.get(kind.name, ""), text)
+        name = "lark" if is_lark else KINDS.get(kind.name, "")
+        text = rewritten(name, respelled(name, text), marked)
         return compile(backend, kind, text, stop_token_ids)
 
     XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]

@@ -5,7 +5,8 @@ It lets `\x20` swallow the next hex digits, and negates a class that begins with
 
 import json
 import re
-from typing import Any
+
+from .subschemas import Schema, rewritten
 
 PAIR = r"\\u[dD][89abAB]\w\w\\u[dD][c-fC-F]\w\w"
 LETTER = rf"(?>{PAIR}|\\x[\da-fA-F]{{2}}|\\u\w{{4}}|\\u\{{\w+\}}|\\U\w{{8}}|\\c\w|\\0\d?|\\.|.)"
@@ -34,10 +35,7 @@ def respelled(kind: str, text: str) -> str:
         return LARK_WORD.sub(
             lambda it: f"/{_pattern(it[1], SPACE_SETS)}/" if it[1] else it[0], text
         )
-    if kind in ("json_schema", "structural_tag"):
-        tree = json.loads(text)
-        return text if (new := _within(tree)) == tree else json.dumps(new)
-    return text
+    return rewritten(kind, text, _with_patterns_respelled)
 
 
 def is_misread(lark: str) -> bool:
@@ -45,20 +43,13 @@ def is_misread(lark: str) -> bool:
     return bool(re.search(r"(\\x\w\w|[\x7f-\xff])[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]", lark))
 
 
-def _within(tree: Any) -> Any:
+def _with_patterns_respelled(schema: Schema) -> Schema:
     """In a schema's patterns, `grammars.narrowed` sees to the spaces and the dot."""
-    if not isinstance(tree, dict):
-        return [*map(_within, tree)] if isinstance(tree, list) else tree
-    new = dict(tree)
-    for key, it in tree.items():
-        if key == "pattern" and isinstance(it, str):
-            new[key] = _pattern(it, SETS if tree.get("type") == "regex" else {})
-        elif key == "patternProperties" and isinstance(it, dict):
-            new[key] = {_pattern(name, {}): _within(part) for name, part in it.items()}
-        elif key in ("properties", "$defs", "definitions") and isinstance(it, dict):
-            new[key] = {name: _within(part) for name, part in it.items()}
-        elif key not in ("const", "enum"):
-            new[key] = _within(it)
+    new = dict(schema)
+    if isinstance(pattern := schema.get("pattern"), str):
+        new["pattern"] = _pattern(pattern, SETS if schema.get("type") == "regex" else {})
+    if isinstance(parts := schema.get("patternProperties"), dict):
+        new["patternProperties"] = {_pattern(name, {}): it for name, it in parts.items()}
     return new
 
 

@@ -5,7 +5,6 @@ for a few such cases, and for none in a tool's schema.
 """
 
 import json
-import math
 import re
 from contextlib import suppress
 from typing import Any
@@ -14,18 +13,17 @@ from jsonschema import Draft202012Validator
 from xgrammar import Grammar, GrammarCompiler, GrammarMatcher, TokenizerInfo
 
 from .grammars import format_grammar, narrowed
+from .ranges import BOUNDS, EXCLUSIVE, bounds_of
+from .subschemas import Schema
 
-Schema = dict[str, Any]
-
-NUMBER = {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
 # With no `type`, any of these implies one.
 IMPLYING = {
     "object": {"properties", "additionalProperties", "unevaluatedProperties"},
     "array": {"items", "prefixItems", "unevaluatedItems"},
 }
 ENFORCED = {
-    "integer": NUMBER,
-    "number": NUMBER,
+    "integer": BOUNDS,
+    "number": BOUNDS,
     "string": {"minLength", "maxLength", "pattern"},
     "array": IMPLYING["array"] | {"minItems", "maxItems"},
     "object": IMPLYING["object"]
@@ -37,12 +35,10 @@ IGNORED = {
     "array": {"uniqueItems", "contains"},
     "object": {"dependencies", "dependentRequired", "dependentSchemas"},
 }
-# It reads the first of these that is there, and nothing beside it.
-EXCLUSIVE = ["$ref", "const", "enum", "anyOf", "oneOf", "allOf"]
 GENERAL = {"type", "not", "if", "$dynamicRef", "$recursiveRef", *EXCLUSIVE}
 # Any other keyword is an annotation.
 ASSERTIONS = GENERAL.union(*ENFORCED.values(), *IGNORED.values())
-SCALAR = {"type", "const", "enum", "multipleOf", *NUMBER, *ENFORCED["string"]}
+SCALAR = {"type", "const", "enum", "multipleOf", *BOUNDS, *ENFORCED["string"]}
 # It takes two subschemas for the same if they differ only in these keys, even as names of properties.
 OVERLOOKED = {"title", "description", "default", "examples", "deprecated", "readOnly", "writeOnly"}
 OVERLOOKED |= {"$comment", "$schema"}
@@ -61,8 +57,6 @@ ENFORCED_FORMATS += ["uuid", "uri", "uri-reference", "uri-template"]
 # The rest of JSON Schema's. It passes over them, or allows a raw quote. Any other is an annotation.
 LOOSE_FORMATS = ["json-pointer", "relative-json-pointer", "regex"]
 LOOSE_FORMATS += ["iri", "iri-reference", "idn-email", "idn-hostname"]
-# A number with a limit has six decimals. If there is no such number, it writes nothing.
-WIDTH_MIN = 2e-6
 # It reads a larger integer as a double, and a number's limit always.
 INTEGER_MAX, EXACT_MAX = 2**63 - 1, 2**53
 
@@ -164,9 +158,9 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
     if "string" in types and schema.keys() & {"pattern", "format"}:
         unenforced |= asserted & ENFORCED["string"] - (set() if "format" in schema else {"pattern"})
         unenforced |= {"pattern"} if _leaves_its_string(schema.get("pattern", "")) else set()
-    limits = [schema[it] for it in asserted & NUMBER]
-    if "number" in types and (_width(schema) < WIDTH_MIN or _is_rounded(limits, EXACT_MAX)):
-        unenforced |= asserted & NUMBER
+    limits = [schema[it] for it in asserted & BOUNDS]
+    if "number" in types and (_is_rounded(limits, EXACT_MAX) or _is_empty(schema)):
+        unenforced |= asserted & BOUNDS
     if "object" in types:
         unenforced |= _unenforced_of_object(schema)
     return unenforced
@@ -213,9 +207,9 @@ def _allows_others(schema: Schema) -> bool:
     return others is not False
 
 
-def _width(schema: Schema) -> float:
-    low = max(schema.get(it, -math.inf) for it in ("minimum", "exclusiveMinimum"))
-    return float(min(schema.get(it, math.inf) for it in ("maximum", "exclusiveMaximum")) - low)
+def _is_empty(schema: Schema) -> bool:
+    low, high = bounds_of(schema)
+    return low > high
 
 
 def _is_rounded(tree: Any, limit: int) -> bool:

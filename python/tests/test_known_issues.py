@@ -18,14 +18,6 @@ def trier() -> Iterator[Trier]:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_number_with_a_bound_may_have_an_exponent() -> None:
-    from test_grammars import allows
-    from xgrammar import Grammar
-
-    assert allows(Grammar.from_json_schema('{"type": "number", "minimum": 0}'), "2.5e-7")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> None:
     from xgrammar import GrammarCompiler
 

@@ -1,0 +1,28 @@
+"""Changes each subschema of a JSON schema, or of the schemas in a structural tag."""
+
+import json
+from collections.abc import Callable
+from typing import Any
+
+Schema = dict[str, Any]
+
+
+def rewritten(kind: str, text: str, change: Callable[[Schema], Schema]) -> str:
+    """`change` is also given each format of a tag. Other kinds of grammar stay as they are."""
+
+    def within(tree: Any) -> Any:
+        if not isinstance(tree, dict):
+            return [*map(within, tree)] if isinstance(tree, list) else tree
+        new = dict(tree)
+        for key, it in tree.items():
+            is_by_name = key in ("properties", "patternProperties", "$defs", "definitions")
+            if is_by_name and isinstance(it, dict):
+                new[key] = {name: within(part) for name, part in it.items()}
+            elif key not in ("const", "enum"):
+                new[key] = within(it)
+        return change(new)
+
+    if kind not in ("json_schema", "structural_tag"):
+        return text
+    tree = json.loads(text)
+    return text if (new := within(tree)) == tree else json.dumps(new)
