@@ -290,6 +290,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [What the connector alone shares](what-the-connector-alone-shares.md)
 - [Whole answers counted against a limit too early](whole-answers-counted-too-early.md)
 - [A bounded number loses its exponent](a-bounded-number-loses-its-exponent.md)
+- [One worker's settings became its model's](one-workers-settings-became-its-models.md)
+- [A mistyped model's name stayed](a-mistyped-models-name-stayed.md)
+- [A gateway with `--ids` reversed](a-gateway-with-its-list-reversed.md)
 - [A chaos test that missed its aim](a-chaos-test-that-missed-its-aim.md)
 - [A dead gateway's count was forgotten](a-dead-gateways-count-was-forgotten.md)
 - [A drafted tag kept a turn from ending](a-drafted-tag-kept-a-turn-from-ending.md)

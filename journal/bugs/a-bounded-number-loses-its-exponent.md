@@ -1,12 +1,19 @@
 # A bounded number loses its exponent
 
-**Found by** an independent check with Node's SDKs. It is open.
+**Found by** an independent check with Node's SDKs.
 
 **How it showed.** Under `{"type": "number", "minimum": 0}`, the model's `2.5e-7` came as `2.5`, and `0.0000004` as `0.000000`. Both fit the schema. A plain vLLM does the same.
 
 **The cause.** xgrammar spells a range out digit by digit, with six decimals and no exponent.
 
 **Options.** To drop the bound from the grammar would turn all its steering into errors at the gateway, and leave the connector alone with no check at all.
-The numbers of a range, with any exponent, are no regular language. But a range that touches zero has a regular part that would do: one digit before the point, and an exponent below the bound's. That needs a way to find a number's rules in the printed grammar, and has not been built.
+The numbers of a range, with any exponent, are no regular language. The first attempt stopped there, and at finding a number's rules in the printed grammar, which has rounded its bounds.
 
-**The test.** `test_a_number_with_a_bound_may_have_an_exponent` is expected to fail.
+**The fix.** With a mantissa of at most three whole digits, any range is regular: only its first and last exponent limit the mantissa. `ranges.py` writes those rules. To find their place, it first replaces the number by an `enum` of three integers, a mark and the bits of both bounds, which xgrammar prints unchanged in JSON and in every style of call.
+An exclusive bound becomes the next double, so `1e-400` does not pass for a positive number. Ranges narrower than 0.000002 used to get a 400, and now work.
+
+**The cost.** Under a maximum of 1, a model may now begin `85`, and must then go on to `85e-2` or the like. It used to be forced at the first digit. Such a mantissa ends after 17 decimals, or a greedy model could write zeros until `max_tokens`.
+
+**What is left.** `1500e-9` and `0.05e3` still have no exponent to go on with.
+
+**The tests.** All 68 cases of `test_ranges.py` failed before. They compare the grammar with a validator, in every spelling, at each bound and the doubles beside it. The check's own script was not run again.

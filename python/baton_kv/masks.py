@@ -15,8 +15,8 @@ from .grammars import mask_without, named_ids, names_a_special_token, narrowed, 
 from .hooks import find
 from .patterns import respelled
 from .ranges import marked
-from .subschemas import rewritten
 from .reasoning import begin_grammars_as_told, follows_a_call
+from .subschemas import rewritten
 
 # The trials' names for those of vLLM's kinds of grammar that may have patterns.
 KINDS = {"JSON": "json_schema", "REGEX": "regex", "STRUCTURAL_TAG": "structural_tag"}

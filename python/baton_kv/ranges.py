@@ -128,7 +128,9 @@ def _digits(low: Fraction, high: Fraction, place: int, decimals_max: int) -> Bod
         return '""' * (low <= 0)
     if low <= 0 and (high == 0 or high >= 10 * unit):
         return _any("[0-9]" if high else "[0]", place, decimals_max)
-    rests = [_digits(low - it * unit, high - it * unit, place - 1, decimals_max) for it in range(10)]
+    rests = [
+        _digits(low - it * unit, high - it * unit, place - 1, decimals_max) for it in range(10)
+    ]
     ways, point = ['""'] * (place < 0 and low <= 0), '"." ' * (place == -1)
     for rest, digits in groupby(range(10), rests.__getitem__):
         ways.append(_then(f"{point}[{''.join(map(str, digits))}]", rest))

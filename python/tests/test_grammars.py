@@ -17,6 +17,7 @@ from xgrammar import GrammarCompiler, GrammarMatcher, TokenizerInfo
 
 from baton_kv import schemas
 from baton_kv.grammars import narrowed
+from baton_kv.trials import _convert
 
 INTEGER, STRING = {"type": "integer"}, {"type": "string"}
 OPEN = {"properties": {"a": INTEGER}, "additionalProperties": True}
@@ -209,8 +210,7 @@ def test_random_answers_to_random_schemas_satisfy_them() -> None:
     for _ in range(1500):
         rules = random_schema(rng, rng.randrange(2))
         try:
-            schemas.check(json.loads(json.dumps(rules)))
-            grammar = COMPILER.compile_grammar(narrowed(xgrammar.Grammar.from_json_schema(rules)))
+            grammar = COMPILER.compile_grammar(_convert("json_schema", json.dumps(rules)))
         except (ValueError, RuntimeError):
             continue
         for text in (random_answer(rng, grammar) for _ in range(5)):

@@ -84,6 +84,7 @@ impl Listing {
         match &self.entries[..] {
             _ if !name.is_empty() => self.find(name),
             [only] => Ok(only),
+            all if !all.iter().any(|entry| entry.is_default || entry.is_listed) => Err(NOT_READY),
             all => all.iter().find(|entry| entry.is_default).ok_or(Error::invalid(
                 Some("model"),
                 "There are several models, so name one. GET /v1/models lists them.",

@@ -87,6 +87,7 @@ impl Vllm {
     pub fn engine(&self) -> Engine {
         let one = self.pass_time.max(STEP);
         Engine {
+            context_tokens: baton_protocol::CONTEXT_TOKENS_MAX as u32,
             tier: Default::default(),
             identity: baton_model::NAME.into(),
             layout: self.weights.to_string().into(),

@@ -101,7 +101,7 @@ impl Cataloguer {
             name: card.name.clone(),
             model: tokenizers.get(&card.name).and_then(|it| self.model(card, it)).map(Arc::new),
             is_default: card.is_default,
-            is_listed: card.has_workers || card.is_expected || cards.len() == 1,
+            is_listed: card.is_listed() || cards.len() == 1,
         };
         self.catalog.replace(cards.iter().map(entry).collect(), *is_complete);
     }
@@ -109,9 +109,11 @@ impl Cataloguer {
     fn model(&self, card: &ModelCard, tokenizer: &Tokenizer) -> Option<Model> {
         match tokenizer {
             Tokenizer::Fake => {
-                let declared =
-                    card.context_tokens.and_then(|it| ContextLength::new(it as usize).ok());
-                let context = declared.into_iter().chain(self.context).min().unwrap_or_default();
+                let contexts = card.contexts_tokens.iter().map(|tokens| {
+                    let declared = tokens.and_then(|it| ContextLength::new(it as usize).ok());
+                    declared.into_iter().chain(self.context).min().unwrap_or_default()
+                });
+                let context = contexts.max().or(self.context).unwrap_or_default();
                 Some(Model::new(&card.name, Arc::new(FakeTokenizer(context))))
             }
             Tokenizer::Sought => None,
@@ -124,8 +126,9 @@ impl Cataloguer {
     }
 
     fn named_renderers(&self, card: &ModelCard) -> Vec<Server> {
-        let servers = card.renderers.iter().map(|address| with_key(Server::at(address.clone())));
-        rotated(servers.collect(), self.offset)
+        let servers = card.renderers.keys().map(|address| with_key(Server::at(address.clone())));
+        let (first, others) = servers.partition(|it| card.renderers[it.address()]);
+        [first, others].map(|servers| rotated(servers, self.offset)).concat()
     }
 
     /// Asks each renderer in turn, until one has the vocabulary of that model's workers.

@@ -101,6 +101,51 @@ fn a_model_comes_and_goes_under_a_running_gateway_and_another_is_served_througho
 }
 
 #[test]
+fn one_workers_settings_never_narrow_its_models_and_leave_with_it() {
+    let [etcd] = Etcd::cluster();
+    let node = Lone::start(&format!("gateway {}", etcd.flags()));
+    let _workers = workers("usual", &etcd.flags());
+    let api = node.ready_api();
+    let settings = || {
+        let objective = status_of(&node, "baton-fake").unwrap()["ttft_objective_ms"].clone();
+        [api.get("/v1/models/baton-fake").json()["max_model_len"].clone(), objective]
+    };
+    let join = |name: &str, flags: &str| {
+        let worker = Lone::start(&format!("decode --name {name} {} {flags}", etcd.flags()));
+        wait_until("the worker", || call_admin(&worker.admin, "GET /health", "").is_ok());
+        worker
+    };
+
+    let _small = join("small", "--pages 100 --max-model-len 100 --ttft-objective 300ms");
+    assert_eq!(settings(), [262_144, 1000]);
+    api.assert_answers(&Chat::new(20, 5));
+
+    let mut large = join("large", "--pages 20000 --max-model-len 300000 --ttft-objective 3s");
+    wait_until("its settings", || settings() == [300_000, 3000]);
+    large.drain();
+    large.wait_for_exit();
+    wait_until("its settings to go", || settings() == [262_144, 1000]);
+}
+
+#[test]
+fn requests_that_name_no_model_outlast_a_worker_whose_name_was_mistyped_or_forgotten() {
+    let [etcd] = Etcd::cluster();
+    let node = Lone::start(&format!("gateway {}", etcd.flags()));
+    let _workers = workers("chat", &format!("{} --served-model-name chat", etcd.flags()));
+    let (api, unnamed) = (node.ready_api(), Chat::new(2, 5).without("model"));
+    for (number, name) in ["--served-model-name caht", ""].into_iter().enumerate() {
+        let flags = format!("--name stray-{number} --pages 100 {} {name}", etcd.flags());
+        let mut stray = Lone::start(&format!("decode {flags}"));
+        wait_until("its model", || listed(api).len() == 2 && peers_up(&node).len() == 3);
+        stray.drain();
+        stray.wait_for_exit();
+        wait_until("its model to go", || listed(api) == ["chat"] && peers_up(&node).len() == 2);
+        wait_until("its status to go", || node.status().unwrap()["models"][1].is_null());
+        assert_eq!(api.ask(&unnamed).model, "chat");
+    }
+}
+
+#[test]
 fn a_list_of_members_need_not_say_which_model_each_worker_serves() {
     let members = NamedTempFile::new().unwrap();
     let [[ap, ad], [bp, bd]] = [("a", 1), ("b", 2)].map(|(name, seed)| {

@@ -115,6 +115,17 @@ fn confirm(table: &Table) {
 }
 
 #[test]
+fn a_gateway_whose_list_has_another_order_outlives_a_minoritys_loss() {
+    let (mut stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
+    let [first, second, third] = &stage.table.addresses;
+    let gateway = stage.start_with("a", &format!("--ids {third},{second},{first}"));
+    wait_until("a confirmed cancel", || gateway.api().cancel(&chat) == 200);
+    drop(stage.table.replicas.remove(1));
+    let other = Chat::new(1, 1);
+    wait_until("another", || gateway.api().cancel(&other) == 200);
+}
+
+#[test]
 fn the_fleet_goes_on_without_a_killed_leader_whose_successor_then_votes() {
     under_load(|table, assert_goes_on| {
         let (id, _) = whole(table);

@@ -23,7 +23,7 @@ impl Gateway {
         metrics.gauge("lease_left_seconds", "How long its lease lasts if the ID table never answers again", self.ids.lease_left(now).unwrap_or_default().as_secs_f64());
         self.telemetry.counters.metrics(metrics);
         let are_several = self.models.known().count() > 1;
-        for (id, model) in self.models.reported(now) {
+        for (id, model) in self.models.reported() {
             metrics.of_model(&model.card.name, are_several || model.is_named, |metrics| self.model_metrics(now, id, metrics));
         }
     }
@@ -47,21 +47,20 @@ impl Gateway {
     }
 
     /// The names of the models that have metrics.
-    pub(crate) fn reported_models(&self, now: Duration) -> impl Iterator<Item = &str> {
-        self.models.reported(now).map(|(_, model)| &*model.card.name)
+    pub(crate) fn reported_models(&self) -> impl Iterator<Item = &str> {
+        self.models.reported().map(|(_, model)| &*model.card.name)
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {
-        let models =
-            self.models.reported(now).map(|(id, Model { card, router, objective, .. })| {
-                json!({
-                    "name": card.name,
-                    "reason": (!router.is_ready()).then(|| router.describe_workers()),
-                    "requests_open": self.requests.count_of(id),
-                    "workers_wanted": router.workers_wanted(),
-                    "ttft_objective_ms": objective.base.as_millis() as u64,
-                })
-            });
+        let models = self.models.reported().map(|(id, Model { card, router, objective, .. })| {
+            json!({
+                "name": card.name,
+                "reason": (!router.is_ready()).then(|| router.describe_workers()),
+                "requests_open": self.requests.count_of(id),
+                "workers_wanted": router.workers_wanted(),
+                "ttft_objective_ms": objective.base.as_millis() as u64,
+            })
+        });
         let peers = self.models.known().flat_map(|model| {
             model.router.status(now).map(|mut peer| {
                 peer["model"] = json!(model.card.name);

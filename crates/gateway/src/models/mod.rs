@@ -96,7 +96,6 @@ impl Models {
             survey: Survey::AwaitingList,
         };
         models.find_or_add(Some(vocabulary));
-        models[ModelId::DEFAULT].card.is_default = true;
         models
     }
 
@@ -135,10 +134,9 @@ impl Models {
     }
 
     /// Those that an operator is told of.
-    pub(crate) fn reported(&self, now: Duration) -> impl Iterator<Item = (ModelId, &Model)> {
+    pub(crate) fn reported(&self) -> impl Iterator<Item = (ModelId, &Model)> {
         let ids = self.ids().skip(self.all.len() - self.known().count());
-        ids.zip(self.known())
-            .filter(move |(_, model)| self.all.len() == 1 || !model.is_retired(now))
+        ids.zip(self.known()).filter(|(_, model)| self.all.len() == 1 || !model.is_retired)
     }
 
     pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
@@ -201,10 +199,26 @@ impl Models {
 
     /// Every known model's card, if any has changed since the last call.
     pub(crate) fn poll_cards(&mut self) -> Option<ModelCards> {
-        mem::take(&mut self.are_cards_stale).then(|| ModelCards {
-            cards: self.known().map(|model| model.card.clone()).collect(),
-            is_complete: self.survey == Survey::Complete,
+        mem::take(&mut self.are_cards_stale).then(|| {
+            let default = self.for_unnamed_requests().map(|it| &it.card.name);
+            let card = |Model { card, .. }: &Model| ModelCard {
+                is_default: Some(&card.name) == default,
+                ..card.clone()
+            };
+            let is_complete = self.survey == Survey::Complete;
+            ModelCards { cards: self.known().map(card).collect(), is_complete }
         })
+    }
+
+    /// The default model, or else the only one. A default that has only lost its workers keeps its
+    /// requests, since another model would give them a wrong answer.
+    fn for_unnamed_requests(&self) -> Option<&Model> {
+        let only = |is_candidate: fn(&Model) -> bool| {
+            let mut candidates = self.known().filter(|it| is_candidate(it));
+            candidates.next().filter(|_| candidates.next().is_none())
+        };
+        let default = Some(&self[ModelId::DEFAULT]).filter(|it| !it.is_unused() && !it.is_retired);
+        default.or_else(|| only(|it| it.card.is_listed())).or_else(|| only(|it| !it.is_retired))
     }
 
     /// Gives each router the gateways, and the workers of its own model.

@@ -1,19 +1,22 @@
 //! One model: its workers, its admission, and what those workers say of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Member, NodeId, Reply, TtftObjective, WorkerInfo};
+use baton_protocol::{Member, NodeId, Reply, Role, ServedModel, TtftObjective, WorkerInfo};
 
 use crate::LinkId;
 use crate::admission::Admission;
 use crate::router::Router;
 use crate::telemetry::ModelCounters;
 
-/// A model that has had no worker for this long is taken to be retired, and is no longer reported.
+/// A model that has had no worker for this long is taken to be retired. One that could never be
+/// served, such as one worker's mistyped name, is retired as soon as it has none.
 const RETIRED_AFTER: Duration = Duration::from_secs(3600);
+
+/// How often the card is checked against the workers that are still there.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 /// No objective is longer, whatever a worker says.
 const OBJECTIVE_MAX: Duration = Duration::from_secs(600);
@@ -30,8 +33,11 @@ pub(crate) struct Model {
     pub(super) claimed_bytes: usize,
     /// A worker has given its name.
     pub(crate) is_named: bool,
-    /// When it last had a worker.
-    staffed_at: Duration,
+    /// When it last had a worker. `None` until it could first be served.
+    staffed_at: Option<Duration>,
+    /// It has no worker, and none is likely to return.
+    pub(super) is_retired: bool,
+    review_at: Duration,
     /// Each worker's latest, also if the router cannot use that worker.
     welcomes: BTreeMap<NodeId, (LinkId, WorkerInfo)>,
 }
@@ -40,16 +46,23 @@ pub(crate) struct Model {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ModelCard {
     pub name: Arc<str>,
-    /// It is the model of the workers, and of the requests, that name none.
+    /// It is for the requests that name no model.
     pub is_default: bool,
     /// The gateway's own flags name it.
     pub is_expected: bool,
     pub has_workers: bool,
     /// As in [`WorkerInfo::model`]. Empty until a worker has been heard from.
     pub vocabularies: BTreeSet<Arc<str>>,
-    /// The longest that any worker has set.
-    pub context_tokens: Option<u32>,
-    pub renderers: BTreeSet<String>,
+    /// Those of its workers. `None` is for any that leave it to the gateway.
+    pub contexts_tokens: BTreeSet<Option<u32>>,
+    /// Each with whether it is asked before the others, since its worker has the model's context.
+    pub renderers: BTreeMap<String, bool>,
+}
+
+impl ModelCard {
+    pub fn is_listed(&self) -> bool {
+        self.has_workers || self.is_expected
+    }
 }
 
 impl Model {
@@ -63,17 +76,15 @@ impl Model {
             counters: ModelCounters::default(),
             claimed_bytes: 0,
             is_named: false,
-            staffed_at: Duration::ZERO,
+            staffed_at: None,
+            is_retired: false,
+            review_at: Duration::ZERO,
             welcomes: BTreeMap::new(),
         }
     }
 
     pub(super) fn is_unused(&self) -> bool {
-        !self.card.is_expected && !self.card.has_workers && self.card.vocabularies.is_empty()
-    }
-
-    pub(crate) fn is_retired(&self, now: Duration) -> bool {
-        !self.card.is_expected && !self.is_unused() && now > self.staffed_at + RETIRED_AFTER
+        !self.card.is_listed() && self.card.vocabularies.is_empty()
     }
 
     /// From now on only workers with that vocabulary get work.
@@ -89,9 +100,21 @@ impl Model {
 
     pub(super) fn handle_members(&mut self, now: Duration, members: &[Member]) {
         self.router.handle_members(now, members);
-        self.welcomes.retain(|&node, _| self.router.knows(node));
         self.card.has_workers = self.router.has_workers();
+        self.review(now);
+    }
+
+    /// Forgets the workers that have left both the list and their link, which they do in either order.
+    /// True if the card has changed.
+    fn review(&mut self, now: Duration) -> bool {
+        self.review_at = now + REVIEW_INTERVAL;
+        let departed = self.welcomes.extract_if(.., |&node, _| !self.router.knows(node)).count();
+        if departed == 0 && self.card.contexts_tokens.len() < 2 {
+            return false;
+        }
+        let before = self.card.clone();
         self.read_welcomes();
+        self.card != before
     }
 
     /// Dials the workers that it has never heard from, though they are in other gateways' rows.
@@ -117,11 +140,35 @@ impl Model {
     /// True if the card has changed.
     pub(super) fn tick(&mut self, now: Duration) -> bool {
         self.admission.tick();
-        let has_workers = self.router.has_workers();
-        if has_workers {
-            self.staffed_at = now;
+        let before = (self.card.has_workers, self.is_retired);
+        let has_changed = now >= self.review_at && self.review(now);
+        self.card.has_workers = self.router.has_workers();
+        if self.card.has_workers && (self.staffed_at.is_some() || self.router.is_ready()) {
+            self.staffed_at = Some(now);
         }
-        mem::replace(&mut self.card.has_workers, has_workers) != has_workers
+        self.is_retired = !self.card.is_listed()
+            && !self.is_unused()
+            && self.staffed_at.is_none_or(|it| now > it + RETIRED_AFTER);
+        has_changed || before != (self.card.has_workers, self.is_retired)
+    }
+
+    /// A renderer holds requests to its own context. The model's is the longest that both stages have.
+    fn renderers(&self) -> BTreeMap<String, bool> {
+        let contexts_of = |role| {
+            let workers = self.welcomes.iter();
+            let workers =
+                workers.filter(|(node, _)| self.router.role_in_service(**node) == Some(role));
+            BTreeSet::from_iter(workers.map(|(_, (_, info))| info.context_tokens()))
+        };
+        let longest = (&contexts_of(Role::Prefill) & &contexts_of(Role::Decode)).pop_last();
+        let mut renderers = BTreeMap::new();
+        for (_, info) in self.welcomes.values() {
+            for address in info.served.iter().flat_map(|it| &it.renderers) {
+                *renderers.entry(address.clone()).or_default() |=
+                    Some(info.context_tokens()) == longest;
+            }
+        }
+        renderers
     }
 
     /// Where workers differ, as during an update, the most lenient setting counts.
@@ -129,18 +176,24 @@ impl Model {
         if self.welcomes.is_empty() {
             return;
         }
+        let (unset, default) = (ServedModel::default(), self.default_objective);
         let infos = self.welcomes.values().map(|(_, info)| info);
-        let served = infos.clone().filter_map(|info| info.served.as_deref());
-        self.card.vocabularies = infos.map(|info| info.model.clone()).collect();
-        self.card.context_tokens = served.clone().filter_map(|it| it.context_tokens).max();
-        self.card.renderers = served.clone().flat_map(|it| &it.renderers).cloned().collect();
+        let served = infos.clone().map(|info| info.served.as_deref().unwrap_or(&unset));
+        self.card.vocabularies = infos.clone().map(|info| info.model.clone()).collect();
+        self.card.contexts_tokens = served.clone().map(|it| it.context_tokens).collect();
+        self.card.renderers = self.renderers();
         self.is_named |= served.clone().any(|it| it.name.is_some());
-        let base = served.clone().filter_map(|it| it.ttft_base).max();
-        let per_1k_tokens = served.filter_map(|it| it.ttft_per_1k_tokens).max();
-        let default = self.default_objective;
+        let longest = |part: fn(&ServedModel) -> Option<Duration>, default| {
+            let times = infos.clone().zip(served.clone()).filter_map(|(info, served)| {
+                // The decodes of a named real model leave it to what its prefills measure.
+                let is_measured = info.capabilities.pulls && served.name.is_some();
+                part(served).or((!is_measured).then_some(default))
+            });
+            times.max().unwrap_or(default).min(OBJECTIVE_MAX)
+        };
         self.objective = TtftObjective {
-            base: base.unwrap_or(default.base).min(OBJECTIVE_MAX),
-            per_1k_tokens: per_1k_tokens.unwrap_or(default.per_1k_tokens).min(OBJECTIVE_MAX),
+            base: longest(|it| it.ttft_base, default.base),
+            per_1k_tokens: longest(|it| it.ttft_per_1k_tokens, default.per_1k_tokens),
             ..default
         };
         self.router.delivery.set_objective(self.objective);

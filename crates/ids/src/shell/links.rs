@@ -123,7 +123,16 @@ pub(super) async fn keep<M: Frame>(
 ) {
     let mut back_off = REDIAL_AFTER_MIN;
     loop {
-        let error = match dialler.dial(addresses, ordinal, secret).await {
+        let mut dialled = dialler.dial(addresses, ordinal, secret).await;
+        // The order of a list matters only to those who vote.
+        if let (Dialler::Client, Err(error)) = (dialler, &dialled)
+            && found_by(error, addresses.len()) == Found::OtherOrdinal
+            && let Some(identity) = other_identity(error)
+        {
+            dialled =
+                dialler.dial_for(&addresses[ordinal], secret, Purpose::Replica(identity)).await;
+        }
+        let error = match dialled {
             Ok(connection) => {
                 let (link, pump) = Link::new();
                 on_dialled(Ok(()));

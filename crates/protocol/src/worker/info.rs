@@ -36,6 +36,17 @@ pub struct WorkerInfo {
 }
 
 impl WorkerInfo {
+    /// `None` if it leaves that to the gateway.
+    pub fn context_tokens(&self) -> Option<u32> {
+        self.served.as_ref()?.context_tokens
+    }
+
+    /// The most that one request can have in its pages, which never hold an answer's last token.
+    pub fn request_tokens_max(&self) -> u64 {
+        let context = self.context_tokens().map(|it| it.saturating_sub(1).into());
+        self.pool_tokens.min(context.unwrap_or(u64::MAX))
+    }
+
     pub fn engine(&self) -> EngineDigest {
         // A fake model that names no seed has seed 0.
         match self.weights.or((!self.capabilities.pulls).then_some(0)) {

@@ -363,6 +363,7 @@ mod tests {
             identity: Default::default(),
             layout: Arc::default(),
             pool_tokens: 1,
+            context_tokens: 1,
             page_bytes: None,
             block_tokens: 1,
             streams_max: 1,

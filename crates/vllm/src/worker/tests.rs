@@ -39,6 +39,7 @@ fn engine(streams_max: usize, role: Role) -> Engine {
         identity: "model".into(),
         layout: "layout".into(),
         pool_tokens: POOL_TOKENS.into(),
+        context_tokens: POOL_TOKENS,
         page_bytes: None,
         block_tokens: 10,
         streams_max,
