@@ -29,6 +29,7 @@ mod memory;
 mod metrics;
 mod models;
 mod openai_client;
+mod parting_cancels;
 mod prometheus;
 mod proxies;
 mod replicas;

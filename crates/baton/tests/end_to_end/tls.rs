@@ -41,6 +41,15 @@ fn answers_stream_over_tls_in_both_protocols_and_plain_text_is_refused() {
 }
 
 #[test]
+fn a_cancel_counts_though_its_sender_closes_as_the_handshake_ends() {
+    let directory = certificates();
+    let (fleet, mut sender) = (start_with(&directory), script("tls_canceller.py"));
+    sender.env("URL", fleet.node("gateway-0").unwrap().url.unwrap());
+    sender.env("AUTHORITY", directory.path().join("client.pem"));
+    output(sender.env("CHAT", Chat::new(1, 1000).body.to_string()));
+}
+
+#[test]
 fn handshakes_are_signed_on_a_thread_that_serves_no_streams() {
     let directory = certificates();
     let fleet = start_with(&directory);

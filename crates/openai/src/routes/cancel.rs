@@ -1,8 +1,10 @@
 //! The route that cancels a request.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_gateway::Error;
+use baton_gateway::shell::Dispatcher;
 use baton_protocol::Tenant;
 use baton_protocol::table::Id;
 use http::Version;
@@ -10,7 +12,6 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::response::{Response, json};
-use super::{Api, Call, Route};
 use crate::limits::Connection;
 
 /// A cancel that arrived earlier may have waited through a pause.
@@ -19,27 +20,41 @@ const NEW_FOR: Duration = Duration::from_secs(30);
 /// What is left of a cancel's spare second, if the table's clock is 1% fast.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(350);
 
-impl Api {
-    /// Its client wants no answer. A cancel still counts.
-    pub(crate) fn give_up(&self, call: Call) {
-        if let Ok(Route::Cancel(tenant, id, _)) = call.route {
-            self.gateway.cancel_unanswered(Id::new(tenant, &id));
-        }
+/// A cancel whose head has been read. It is made even if it is dropped, since its sender need not wait for the reply.
+pub(super) struct Cancel {
+    pub(super) tenant: Tenant,
+    id: String,
+    version: Version,
+    /// Until it has been made.
+    gateway: Option<Arc<Dispatcher>>,
+}
+
+impl Cancel {
+    pub(super) fn new(
+        tenant: Tenant,
+        id: String,
+        version: Version,
+        gateway: Arc<Dispatcher>,
+    ) -> Self {
+        Self { tenant, id, version, gateway: Some(gateway) }
     }
 
-    pub(super) async fn cancel(
-        &self,
-        tenant: Tenant,
-        id: &str,
-        version: Version,
-        connection: &Connection,
-    ) -> Result<Response, Error> {
+    pub(super) async fn respond(mut self, connection: &Connection) -> Result<Response, Error> {
         let deadline = Instant::now() + WRITE_DELAY_MAX;
         // Over HTTP/2, later frames may have come behind it.
-        let is_new = version < Version::HTTP_2 && connection.socket.silent_for() < NEW_FOR;
-        let confirmation = self.gateway.cancel(Id::new(tenant, id), is_new).await?;
+        let is_new = self.version < Version::HTTP_2 && connection.socket.silent_for() < NEW_FOR;
+        let gateway = self.gateway.take().expect("it is made once");
+        let confirmation = gateway.cancel(Id::new(self.tenant, &self.id), is_new).await?;
         connection.socket.if_written_after(deadline.into_std(), move || confirmation.end_late());
-        Ok(json(json!({"id": id, "cancelled": true}).to_string()))
+        Ok(json(json!({"id": self.id, "cancelled": true}).to_string()))
+    }
+}
+
+impl Drop for Cancel {
+    fn drop(&mut self) {
+        if let Some(gateway) = &self.gateway {
+            gateway.cancel_unanswered(Id::new(self.tenant, &self.id));
+        }
     }
 }
 
@@ -61,6 +76,7 @@ mod tests {
 
     use super::*;
     use crate::limits::Limits;
+    use crate::routes::Api;
     use crate::socket::Socket;
     use crate::testing::api_of;
 

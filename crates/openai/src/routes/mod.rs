@@ -20,6 +20,7 @@ use http::request::Parts;
 use http::{HeaderName, Method};
 use percent_encoding::percent_decode_str;
 
+use self::cancel::Cancel;
 use self::head::Generate;
 pub(crate) use self::refusal::Refusal;
 use self::response::{Response, failure, json, name_request};
@@ -56,7 +57,7 @@ pub(crate) struct Call {
 enum Route {
     Generate(Result<Box<Generate>, Error>),
     Tokenize(Box<Generate>),
-    Cancel(Tenant, String, http::Version),
+    Cancel(Cancel),
     Models,
     Model(String),
     Health,
@@ -101,11 +102,11 @@ impl Api {
             return Ok(Route::Generate(generate));
         }
         match (&head.method, path, cancel_of, path.strip_prefix("/v1/models/")) {
-            (&Method::POST, _, Some(id), _) => Ok(Route::Cancel(
-                tenant?.0,
-                headers::checked_id(&Vec::from_iter(percent_decode_str(id)))?,
-                head.version,
-            )),
+            (&Method::POST, _, Some(id), _) => {
+                let (tenant, id) = (tenant?.0, Vec::from_iter(percent_decode_str(id)));
+                let id = headers::checked_id(&id)?;
+                Ok(Route::Cancel(Cancel::new(tenant, id, head.version, self.gateway.clone())))
+            }
             // Its headers mean what a chat's do.
             (&Method::POST, TOKENIZE, ..) => {
                 Generate::of(DIALECTS[0], head, tenant, id).map(Route::Tokenize)
@@ -134,8 +135,8 @@ impl Api {
             }
             Ok(Route::Generate(head)) => self.generate(&id, head, body, connection).await,
             Ok(Route::Tokenize(head)) => Box::pin(self.tokenize(head, body, connection)).await,
-            Ok(Route::Cancel(tenant, target, version)) => {
-                body::discard_during(body, self.cancel(tenant, &target, version, connection)).await
+            Ok(Route::Cancel(cancel)) => {
+                body::discard_during(body, cancel.respond(connection)).await
             }
             Ok(Route::Models) => Ok(json(self.cards().to_string())),
             Ok(Route::Model(name)) => self.card(&name).map(|card| json(card.to_string())),
@@ -153,11 +154,15 @@ impl Api {
 }
 
 impl Call {
+    pub(crate) fn is_cancel(&self) -> bool {
+        matches!(self.route, Ok(Route::Cancel(_)))
+    }
+
     /// Who pays for its HTTP/2 stream. A tenant's cancels have an account of their own, so that it
     /// can stop whatever has used up its other one.
     pub(crate) fn payer(&self) -> Option<Tenant> {
-        match self.route {
-            Ok(Route::Cancel(tenant, ..)) => Some(Tenant(tenant.0.map(|byte| !byte))),
+        match &self.route {
+            Ok(Route::Cancel(cancel)) => Some(Tenant(cancel.tenant.0.map(|byte| !byte))),
             _ => self.tenant,
         }
     }

@@ -17,6 +17,7 @@ use hyper::Version;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 use tempfile::TempDir;
 
+use crate::parting_cancels::cancel_over_http1;
 use crate::support::{
     Background, Chat, DEPLOY, ENDLESS, Etcd, Gateway, Lone, PATIENCE, Pending, frames, gateway,
     own_loopback, skip_for_want_of, start, wait_until, wait_until_idle,
@@ -144,6 +145,22 @@ fn a_hang_up_stops_the_work_whether_or_not_the_answer_is_streamed() {
         wait_until("both to run", || streams(Role::Decode) + streams(Role::Prefill) == 2.0);
         drop((stream, whole));
         wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn a_cancel_counts_though_its_sender_does_not_wait_for_the_reply() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &config);
+        for _ in 0..10 {
+            let chat = Chat::new(1, 1000).without("authorization");
+            let stream = gateway(&fleet, 0).open(&chat);
+            let mut sender = TcpStream::connect(proxy.api.address).unwrap();
+            sender.write_all(&cancel_over_http1(&chat)).unwrap();
+            drop(sender);
+            assert_eq!(stream.answer().ending, "cancelled", "behind\n{config}");
+        }
     }
 }
 

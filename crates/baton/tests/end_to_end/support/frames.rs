@@ -5,13 +5,15 @@ use std::net::TcpStream;
 
 use super::connect_and_send;
 
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
 pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
 pub const PRIORITY: u8 = 2;
 pub const RST_STREAM: u8 = 3;
 pub const SETTINGS: u8 = 4;
 const PING: u8 = 6;
-const GOAWAY: u8 = 7;
+pub const GOAWAY: u8 = 7;
 pub const WINDOW_UPDATE: u8 = 8;
 pub const CONTINUATION: u8 = 9;
 
@@ -50,11 +52,19 @@ pub fn window_of(bytes: u32) -> Vec<u8> {
     frame(SETTINGS, 0, 0, &[&[0, 4][..], &bytes.to_be_bytes()].concat())
 }
 
+pub fn connect(address: &str) -> TcpStream {
+    connect_with_window(address, 1 << 20)
+}
+
 /// A connection on which no response can send its body.
 pub fn connect_with_no_window(address: &str) -> TcpStream {
-    let mut socket = connect_and_send(address, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    connect_with_window(address, 0)
+}
+
+fn connect_with_window(address: &str, bytes: u32) -> TcpStream {
+    let mut socket = connect_and_send(address, PREFACE);
     assert!(
-        exchange(&mut socket, &window_of(0))
+        exchange(&mut socket, &window_of(bytes))
             && exchange(&mut socket, &frame(SETTINGS, ACK, 0, &[]))
     );
     socket
@@ -62,22 +72,22 @@ pub fn connect_with_no_window(address: &str) -> TcpStream {
 
 /// Returns when the gateway has handled `frames`. False if it has hung up, or has said that it will.
 pub fn exchange(socket: &mut TcpStream, frames: &[u8]) -> bool {
-    send_and_ping(socket, frames).is_ok_and(|was_told_to_go| !was_told_to_go)
+    kinds_in_answer_to(socket, frames).is_ok_and(|kinds| !kinds.contains(&GOAWAY))
 }
 
 /// Returns when the gateway has handled `frames`, or has hung up. A GOAWAY alone is neither.
 pub fn is_closed_by(socket: &mut TcpStream, frames: &[u8]) -> bool {
-    send_and_ping(socket, frames).is_err()
+    kinds_in_answer_to(socket, frames).is_err()
 }
 
-/// Whether a GOAWAY came before the ping's answer.
-fn send_and_ping(socket: &mut TcpStream, frames: &[u8]) -> std::io::Result<bool> {
+/// Sends `frames` and a ping. Returns the kinds of the frames that come before the ping's answer.
+pub fn kinds_in_answer_to(socket: &mut TcpStream, frames: &[u8]) -> std::io::Result<Vec<u8>> {
     socket.write_all(&[frames, &frame(PING, 0, 0, &[0; 8])].concat())?;
-    let mut was_told_to_go = false;
+    let mut kinds = Vec::new();
     loop {
         match next_frame(socket)? {
-            (PING, ACK, _) => return Ok(was_told_to_go),
-            (kind, ..) => was_told_to_go |= kind == GOAWAY,
+            (PING, ACK, _) => return Ok(kinds),
+            (kind, ..) => kinds.push(kind),
         }
     }
 }

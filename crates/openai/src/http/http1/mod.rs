@@ -3,9 +3,11 @@
 mod response;
 mod shared_io;
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 
 use baton_runtime::Mutex;
 use http::header::CONNECTION;
@@ -41,6 +43,7 @@ pub(super) async fn serve(
         let (call, is_kept) = (api.route(&head), has_had_request.swap(true, Relaxed));
         let (delay, has_key) = (connection.count_request(call.tenant), call.tenant.is_some());
         Box::pin(async move {
+            let is_cancel = call.is_cancel();
             let respond = async {
                 if api.takes_quick_refusal(&call, is_kept) && body::discard_so_far(&mut body) {
                     return api.refuse_at_once(call);
@@ -48,11 +51,11 @@ pub(super) async fn serve(
                 pause(delay).await;
                 Box::pin(api.respond(call, &mut body, connection)).await
             };
-            // Hyper stops looking for the end of the connection once it has read any byte ahead.
+            // A hang-up stops any work but a cancel, behind which more of them may have been sent.
             let mut response = tokio::select! {
                 biased;
                 response = respond => Ok(response),
-                error = connection.socket.hung_up() => Err(error),
+                error = connection.socket.hung_up(), if !is_cancel => Err(error),
             };
             if !body.is_end_stream() {
                 let status = response.as_ref().map(|it| it.status().as_u16());
@@ -77,6 +80,8 @@ pub(super) async fn serve(
         Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_SILENCE_MAX)
+            // It would miss a hang-up once it had read any byte ahead, so that is watched for here.
+            .half_close(true)
             .max_buf_size(BUFFER_BYTES_MAX)
             .serve_connection(TokioIo::new(io.clone()), service_fn(respond))
     );
@@ -88,9 +93,15 @@ pub(super) async fn serve(
             _ = discarding.await;
         }
     };
+    let abandoned = async {
+        connection.socket.hung_up().await;
+        // An answer begins only while hyper is polled, which this follows.
+        poll_fn(|_| if connection.is_serving() { Poll::Ready(()) } else { Poll::Pending }).await;
+    };
     tokio::select! {
         biased;
         ended = &mut hyper => ended?,
+        () = abandoned => return Ok(()),
         () = closing => {
             hyper.as_mut().graceful_shutdown();
             hyper.await?;
