@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_gateway::Error;
-use baton_protocol::{Account, Class, PerClass, Tenant};
+use baton_protocol::{Account, Class, PerClass};
 use baton_runtime::{Mutex, ROUNDS_PER_BATCH};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
@@ -58,22 +58,11 @@ const RESUMES_MAX: usize = 8192;
 /// connections that are kept, since a new one costs ten times as much.
 const QUICK_REFUSALS_PER_ROUND: QuickRefusals = QuickRefusals { on_new: 64, on_kept: 768 };
 
-/// So many of a tenant's requests may open their IDs before their bodies have come. A head costs its
-/// sender next to nothing, and others' cancels would wait behind a flood of those opens.
-const UPLOADS_MAX: usize = 256;
-
 /// The requests that are waiting to be parsed on one thread.
 #[derive(Default)]
 pub(crate) struct ParseQueue {
     queues: Mutex<Queues>,
     has_waiters: Notify,
-    uploads: Mutex<FxHashMap<Tenant, usize>>,
-}
-
-/// A place among its tenant's [`UPLOADS_MAX`].
-pub(crate) struct Upload<'a> {
-    queue: &'a ParseQueue,
-    tenant: Tenant,
 }
 
 #[derive(Default)]
@@ -210,28 +199,10 @@ impl ParseQueue {
         is_quick
     }
 
-    pub(crate) fn count_upload(&self, tenant: Tenant) -> Option<Upload<'_>> {
-        let mut uploads = self.uploads.lock();
-        let count = Some(uploads.entry(tenant).or_default()).filter(|it| **it < UPLOADS_MAX)?;
-        *count += 1;
-        Some(Upload { queue: self, tenant })
-    }
-
     async fn wait_as(&self, party: Party, bytes: usize) -> Result<(), Error> {
         let Some(permit) = self.queues.lock().join(party, bytes) else { return Ok(()) };
         self.has_waiters.notify_one();
         party.wait_limit(Duration::ZERO).apply(permit).await?.map_err(|_| Error::STOPPING)
-    }
-}
-
-impl Drop for Upload<'_> {
-    fn drop(&mut self) {
-        let mut uploads = self.queue.uploads.lock();
-        let count = uploads.get_mut(&self.tenant).expect("it was counted");
-        *count -= 1;
-        if *count == 0 {
-            uploads.remove(&self.tenant);
-        }
     }
 }
 
@@ -308,6 +279,7 @@ impl Queues {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::Tenant;
     use tokio::task::JoinSet;
     use tokio::time::{advance, sleep};
 
@@ -464,16 +436,6 @@ mod tests {
         assert_eq!([HOGS_RESUMES, MODEST].map(|it| queue.is_behind(it)), [true, false]);
         assert!(flood.join_all().await.iter().all(|it| *it == Err(Error::NO_FIRST_TOKEN)));
         assert_eq!(began.elapsed(), RESUME_WAIT_MAX);
-    }
-
-    #[test]
-    fn a_tenant_has_only_so_many_uploads_and_takes_no_others_place() {
-        let (queue, [hog, modest]) = (ParseQueue::default(), [1, 2].map(|it| Tenant([it; 16])));
-        let uploads = Vec::from_iter((0..1000).filter_map(|_| queue.count_upload(hog)));
-        assert_eq!(uploads.len(), UPLOADS_MAX);
-        assert!(queue.count_upload(modest).is_some());
-        drop(uploads);
-        assert!(queue.uploads.lock().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

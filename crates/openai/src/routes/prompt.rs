@@ -7,7 +7,6 @@ use baton_gateway::shell::Subscription;
 use baton_gateway::{Code, Early, Error, Prompt};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, Recovery, RequestKey};
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Api;
@@ -21,9 +20,6 @@ use crate::{Encoder, Model};
 
 /// A request that takes longer to arrive, parse or render opens its ID, so that it can be cancelled. Most never need to.
 const CANCELS_UNHEARD_MAX: Duration = Duration::from_millis(20);
-
-/// An upload that found no place looks again so seldom, or the end of a flood would set off all their opens.
-const UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What is worked out from a body.
 pub(super) struct Parsed {
@@ -60,8 +56,7 @@ impl Api {
         connection: &Connection,
         early: &mut Option<Subscription>,
     ) -> Result<Parsed, Error> {
-        let Generate { tenant, has_new_id, .. } = *head;
-        let is_read = Notify::new();
+        let has_new_id = head.has_new_id;
         let parse = async {
             let read = match head.kept_body.take() {
                 Some(kept) => Ok(kept),
@@ -71,7 +66,6 @@ impl Api {
                     read
                 }
             };
-            is_read.notify_one();
             let retried = read.as_ref().ok().filter(|_| !has_new_id).map(|it| it.0.clone());
             let parsed = match self.wait_for_permit(head, read).await {
                 Ok((bytes, lease)) => self.parse(head, id.key, bytes, lease).await,
@@ -87,16 +81,6 @@ impl Api {
         };
         let cancelled = async {
             sleep(CANCELS_UNHEARD_MAX).await;
-            let _upload = loop {
-                let upload = self.parse_queue.count_upload(tenant);
-                // A made-up ID is opened without the table, but only while it is young.
-                if upload.is_some()
-                    || timeout(UPLOAD_RETRY_DELAY, is_read.notified()).await.is_ok()
-                    || has_new_id
-                {
-                    break upload;
-                }
-            };
             early.insert(self.gateway.listen(Early { id, has_new_id })).failure().await
         };
         tokio::select! {
