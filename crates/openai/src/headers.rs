@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_gateway::Error;
 use baton_gateway::shell::traces::Parent;
-use http::header::{ACCEPT, CONTENT_ENCODING, CONTENT_LENGTH};
+use http::header::{ACCEPT, CONTENT_ENCODING, CONTENT_LENGTH, EXPECT};
 use http::{HeaderMap, HeaderName};
 
 use crate::dialect::Places;
@@ -23,6 +23,8 @@ pub(crate) fn request_id(
 }
 
 pub(crate) fn checked_id(id: &[u8]) -> Result<String, Error> {
+    // The standard for `Idempotency-Key` puts it in quotes.
+    let id = if let [b'"', inner @ .., b'"'] = id { inner } else { id };
     let is_allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"._:-".contains(byte);
     if !(1..=128).contains(&id.len()) || !id.iter().all(is_allowed) {
         return Err(Error::invalid(
@@ -56,6 +58,11 @@ pub(crate) fn check_encoding(headers: &HeaderMap) -> Result<(), Error> {
     let why = "`Content-Encoding` is not supported. Send the body uncompressed.";
     let is_plain = headers.get(CONTENT_ENCODING).is_none_or(|it| is_plain(it.as_bytes()));
     is_plain.then_some(()).ok_or(Error::invalid(None, why))
+}
+
+/// Whether the client may wait for a `100 Continue` before it sends its body.
+pub(crate) fn expects_continue(headers: &HeaderMap) -> bool {
+    headers.get(EXPECT).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"))
 }
 
 pub(crate) fn content_length(headers: &HeaderMap) -> Option<usize> {

@@ -118,6 +118,7 @@ fn what_ordinary_clients_write_is_served() {
     let bodies = [
         format!("\u{feff}{{\"messages\": [{user}], \"max_tokens\": 2}}"),
         format!(r#"{{"messages": [{user}], "max_tokens": 2.0, "n": 1.0, "model": ""}}"#),
+        format!(r#"{{"messages": [{user}], "max_tokens": 2, "tool_choice": "\u0061uto"}}"#),
         r#"{"messages": [{"role": "user", "content": "cut \ud83e"}], "max_tokens": 2}"#.into(),
         format!(
             r#"{{"messages": [{{"role": "assistant", "content": [{{"type": "refusal", "refusal": "No."}}]}}, {user}], "max_tokens": 2}}"#
@@ -130,6 +131,39 @@ fn what_ordinary_clients_write_is_served() {
             let mut reply = pending.reply();
             assert!(reply.status == 200, "{}", reply.json());
         }
+    });
+}
+
+#[test]
+fn a_head_may_have_as_many_headers_as_fit() {
+    let headers = String::from_iter((0..1400).map(|number| format!("x-{number}: a\r\n")));
+    let request = format!("GET /v1/models HTTP/1.1\r\n{headers}Connection: close\r\n\r\n");
+    survives(|fleet| {
+        let socket = connect_and_send(&gateway(fleet, 0).address.to_string(), request.as_bytes());
+        assert_eq!(&read_until_closed(socket)[..12], "HTTP/1.1 200");
+    });
+}
+
+#[test]
+fn an_idempotency_key_may_have_the_quotes_that_its_standard_asks_for() {
+    survives(|fleet| {
+        let (api, chat) = (gateway(fleet, 0), Chat::new(1, 2));
+        let quoted = chat.header("idempotency-key", &format!(r#""{}""#, chat.id()));
+        api.assert_answers(&quoted);
+        assert_eq!(api.ask(&chat.with("max_tokens", 3)).ending, "conflict");
+    });
+}
+
+/// A proxy may put one of its own form on everything.
+#[test]
+fn a_bad_request_id_fails_only_a_request_that_has_a_use_for_one() {
+    survives(|fleet| {
+        let (api, chat) = (gateway(fleet, 0), Chat::new(1, 2).header("x-request-id", "a/b+c="));
+        let status =
+            |method, path| api.request(method, path, &chat.headers, String::new()).reply().status;
+        assert_eq!(status("GET", "/v1/models"), 200);
+        assert!(matches!(status("POST", "/v1/requests/id/cancel"), 200 | 503));
+        assert_eq!(api.ask(&chat).ending, "invalid_request");
     });
 }
 

@@ -1,12 +1,13 @@
 //! Connections that do nothing, or have no key, cannot use up a node's files or its time.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Lone, SECRET, Table, connect_and_send, gateway, read_until_closed,
-    start,
+    BATON, CHAT_HEAD, Chat, ENDLESS, Etcd, Lone, SECRET, Table, connect_and_send, gateway,
+    read_until_closed, start,
 };
 
 const FILES_MAX: usize = 400;
@@ -40,6 +41,25 @@ fn idle_connections_are_closed_to_make_room_and_streams_are_not() {
         }
     }
     assert!(!gateway.log().contains("cannot accept"), "{}", gateway.log());
+}
+
+#[test]
+fn an_upload_is_not_closed_to_make_room() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = gateway_with_few_files(&etcd);
+    let (address, body) =
+        (gateway.ready_api().address.to_string(), Chat::new(1, 2).body.to_string());
+    let headers = "Expect: 100-continue\r\nConnection: close";
+    let head = format!("{CHAT_HEAD}{headers}\r\nContent-Length: {}\r\n\r\n", body.len());
+    let mut upload = connect_and_send(&address, head.as_bytes());
+    upload.peek(&mut [0]).unwrap();
+
+    let connect = |_| connect_and_send(&address, b"GET /v1/models HTTP/1.1\r\n\r\n");
+    let idle = Vec::from_iter((0..FILES_MAX + 50).map(connect));
+    idle.iter().for_each(|it| _ = it.peek(&mut [0]));
+    _ = upload.write_all(body.as_bytes());
+    assert!(read_until_closed(upload).contains("[DONE]"), "it was closed");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_lab::fleet::Fleet;
 
+use crate::support::frames::{GET, connect, first_answered, head, last_headers};
 use crate::support::{CHAT_HEAD, Chat, ENDLESS, Etcd, Lone, connect_and_send, start, wait_until};
 
 fn fleet_with_gateway(profile: &str, drain_timeout: &str) -> (Etcd, Fleet, Lone) {
@@ -67,6 +68,24 @@ fn a_drain_waits_for_a_client_that_reads_its_refusal_only_once_it_has_sent_its_b
 #[test]
 fn a_drain_does_not_wait_for_a_cancelled_upload_that_has_ended() {
     assert_no_wait_for_an_upload("Content-Length: 1", b" ", Duration::from_secs(8));
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_cancelled_upload_that_ended_with_a_trailer() {
+    let (body, patience) = (b"0\r\nTrailing: yes\r\n\r\n", Duration::from_secs(3));
+    assert_no_wait_for_an_upload("Transfer-Encoding: chunked", body, patience);
+}
+
+#[test]
+fn a_drain_does_not_wait_for_an_idle_http2_client_that_answers_no_ping() {
+    let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
+    let mut socket = connect(gateway.address("http"));
+    socket.write_all(&last_headers(1, &head(GET, "/v1/models"))).unwrap();
+    first_answered(&mut socket);
+    gateway.drain();
+    // Any idle connection is closed after 60 s.
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    socket.read_to_end(&mut Vec::new()).expect("it is still open");
 }
 
 fn assert_no_wait_for_an_upload(framing: &str, body: &[u8], patience: Duration) {
@@ -224,15 +243,4 @@ fn a_stream_that_outlasts_the_drain_is_told_so_and_resumes_elsewhere() {
     let resumed = chat.header("last-event-id", &before.event_ids.last().unwrap().0);
     let after = other.ready_api().open(&resumed).read_events(2);
     assert!(chat.expected().starts_with(&(before.text + &after.text)));
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "its connection is still open")]
-    fn a_drain_does_not_wait_for_a_cancelled_upload_that_ended_with_a_trailer() {
-        let (body, patience) = (b"0\r\nTrailing: yes\r\n\r\n", Duration::from_secs(3));
-        assert_no_wait_for_an_upload("Transfer-Encoding: chunked", body, patience);
-    }
 }

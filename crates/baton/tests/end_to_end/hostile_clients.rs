@@ -331,3 +331,15 @@ fn closing_stops_the_work_whatever_follows_the_request() {
         }
     }
 }
+
+#[test]
+fn closing_half_of_a_connection_stops_a_stream_whatever_follows_the_request() {
+    let fleet = start("--decode 1");
+    for stray in ["", "\r\n", "GET /health HTTP/1.1\r\n\r\n"] {
+        let request = with_length(&Chat::new(1, 1000).body.to_string()) + stray;
+        let socket = connect_and_send(&gateway(&fleet, 0).address.to_string(), request.as_bytes());
+        socket.peek(&mut [0]).unwrap();
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        assert!(!read_until_closed(socket).contains("[DONE]"), "it ran on after {stray:?}");
+    }
+}

@@ -10,6 +10,7 @@ mod classes;
 mod demo;
 mod door;
 mod drain;
+mod early_refusals;
 mod endings;
 mod fleet_under_load;
 mod host_memory;

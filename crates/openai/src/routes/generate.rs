@@ -70,7 +70,7 @@ impl Api {
         id: &str,
         mut head: Box<Generate>,
         body: &mut impl RequestBody,
-        connection: &Connection,
+        connection: &Arc<Connection>,
     ) -> Result<Response, Error> {
         let id = Id::new(head.tenant, id);
         let parsed = self.read_in_time(&mut head, id, body, connection, &mut None).await?;

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::body::Buffer;
 use crate::dialect::{Dialect, Framing, Places};
 use crate::headers;
-use crate::limits::Lease;
+use crate::limits::{Lease, Serving};
 use crate::parse_queue::{Party, WaitLimit};
 
 /// The headers of a request for text.
@@ -38,6 +38,8 @@ pub(super) struct Generate {
     pub(super) is_multiplexed: bool,
     /// Its tenant had too many requests waiting, so its body is not to be read.
     pub(super) is_refused: bool,
+    /// Keeps its connection from counting as idle while its body is read and parsed.
+    pub(super) serving: Option<Serving>,
     /// A body whose template has read the clock, and which may have an answer already.
     pub(super) kept_body: Option<(Arc<Buffer>, Lease)>,
     /// When that answer's prompt was rendered, once this one is known to differ.
@@ -84,6 +86,7 @@ impl Generate {
             stream_framing: if accepts_events { Framing::IdLines } else { Framing::IdFields },
             is_multiplexed: head.version == Version::HTTP_2,
             is_refused: false,
+            serving: None,
             kept_body: None,
             render_at: None,
         }))

@@ -72,13 +72,10 @@ impl Api {
         let needs_key = head.uri.path().starts_with("/v1/") || head.uri.path() == TOKENIZE;
         let payer = tenant.as_ref().ok().map(|it| it.0).filter(|_| needs_key);
         let made_up = || self.maker.make_up(payer.unwrap_or(Tenant([0; 16])), rand::random());
-        let (id, route) = match headers::request_id(&head.headers, self.id_header.as_ref()) {
-            Ok(id) => {
-                let route = self.find_route(head, tenant, id.as_deref());
-                (id.unwrap_or_else(made_up), route)
-            }
-            Err(error) => (made_up(), Err(error)),
-        };
+        let id = headers::request_id(&head.headers, self.id_header.as_ref());
+        let route =
+            self.find_route(head, tenant, id.as_ref().map(Option::as_deref).map_err(Error::clone));
+        let id = id.ok().flatten().unwrap_or_else(made_up);
         let is_anthropics =
             head.uri.path().starts_with(MESSAGES) || head.headers.contains_key("anthropic-version");
         Call { tenant: payer, id, is_anthropics, route }
@@ -88,14 +85,14 @@ impl Api {
         &self,
         head: &Parts,
         tenant: Result<(Tenant, Terms), Error>,
-        id: Option<&str>,
+        id: Result<Option<&str>, Error>,
     ) -> Result<Route, Error> {
         let path = head.uri.path();
         let cancel_of =
             path.strip_prefix("/v1/requests/").and_then(|rest| rest.strip_suffix("/cancel"));
         let dialect = DIALECTS.into_iter().find(|dialect| dialect.route() == path);
         if let (&Method::POST, Some(dialect)) = (&head.method, dialect) {
-            let mut generate = Generate::of(dialect, head, tenant, id);
+            let mut generate = Generate::of(dialect, head, tenant, id?);
             if let Ok(head) = &mut generate {
                 head.is_refused = self.parse_queue.is_behind(head.party());
             }
@@ -109,7 +106,7 @@ impl Api {
             }
             // Its headers mean what a chat's do.
             (&Method::POST, TOKENIZE, ..) => {
-                Generate::of(DIALECTS[0], head, tenant, id).map(Route::Tokenize)
+                Generate::of(DIALECTS[0], head, tenant, id?).map(Route::Tokenize)
             }
             (&Method::GET, "/v1/models", ..) => tenant.map(|_| Route::Models),
             (&Method::GET, _, _, Some(name)) => {

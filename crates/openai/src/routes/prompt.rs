@@ -37,7 +37,7 @@ impl Api {
         head: &mut Generate,
         id: Id,
         body: &mut impl RequestBody,
-        connection: &Connection,
+        connection: &Arc<Connection>,
         early: &mut Option<Subscription>,
     ) -> Result<Parsed, Error> {
         let time_left = head.time_left();
@@ -53,7 +53,7 @@ impl Api {
         head: &mut Generate,
         id: Id,
         body: &mut impl RequestBody,
-        connection: &Connection,
+        connection: &Arc<Connection>,
         early: &mut Option<Subscription>,
     ) -> Result<Parsed, Error> {
         let has_new_id = head.has_new_id;
@@ -92,14 +92,15 @@ impl Api {
 
     pub(super) async fn read_body(
         &self,
-        head: &Generate,
+        head: &mut Generate,
         body: &mut impl RequestBody,
-        connection: &Connection,
+        connection: &Arc<Connection>,
     ) -> Result<(Arc<Buffer>, Lease), Error> {
         if head.is_refused {
             return Err(Error::BUSY);
         }
         let mut lease = connection.memory().lease(Some(head.tenant), 0)?;
+        head.serving = Some(connection.serve(head.tenant)?);
         let limit = self.catalog.listing().body_limit();
         Ok((Arc::new(body::read(body, head.announced_bytes, limit, &mut lease).await?), lease))
     }

@@ -1,5 +1,7 @@
 //! vLLM's `/tokenize`. A renderer answers it, under the limits and in the queue of any render.
 
+use std::sync::Arc;
+
 use baton_gateway::{Code, Error};
 use baton_protocol::BodyDigest;
 use tokio::time::{Duration, timeout};
@@ -19,11 +21,11 @@ impl Api {
         &self,
         mut head: Box<Generate>,
         body: &mut impl RequestBody,
-        connection: &Connection,
+        connection: &Arc<Connection>,
     ) -> Result<Response, Error> {
         let time_left = head.time_left().unwrap_or(Duration::MAX);
         let answer = async {
-            let read = self.read_body(&head, body, connection).await;
+            let read = self.read_body(&mut head, body, connection).await;
             let (bytes, mut lease) = self.wait_for_permit(&head, read).await?;
             let model = self.choose_model(&mut head, &bytes).await?;
             let Encoder::Vllm(vllm) = &model.encoder else {

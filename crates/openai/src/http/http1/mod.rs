@@ -19,9 +19,12 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use self::response::ResponseBody;
 use self::shared_io::SharedIo;
 use super::{BUFFER_BYTES_MAX, CLIENT_SILENCE_MAX, Io, pause};
-use crate::body;
 use crate::limits::Connection;
 use crate::routes::Api;
+use crate::{body, headers};
+
+/// As many as fit in a head, unless they are next to empty. Hyper's own limit is 100.
+const HEADERS_MAX: usize = BUFFER_BYTES_MAX / 8;
 
 pub(super) async fn serve(
     io: impl Io,
@@ -41,7 +44,8 @@ pub(super) async fn serve(
             connection.socket.reset_on_close(true);
         }
         let (call, is_kept) = (api.route(&head), has_had_request.swap(true, Relaxed));
-        let (delay, has_key) = (connection.count_request(call.tenant), call.tenant.is_some());
+        let delay = connection.count_request(call.tenant);
+        let expects_continue = headers::expects_continue(&head.headers);
         Box::pin(async move {
             let is_cancel = call.is_cancel();
             let respond = async {
@@ -57,17 +61,16 @@ pub(super) async fn serve(
                 response = respond => Ok(response),
                 error = connection.socket.hung_up(), if !is_cancel => Err(error),
             };
-            if !body.is_end_stream() {
-                let status = response.as_ref().map(|it| it.status().as_u16());
-                if has_key && matches!(status, Ok(499 | 503)) {
-                    let discard = body::discard_patiently(body, api.catalog.listing().body_limit());
-                    *discarding.lock() = Some(tokio::spawn(discard));
-                } else {
-                    tokio::spawn(body::discard(body));
-                }
+            let mut is_last = connection.leaving.is_cancelled();
+            if !body.is_end_stream() && !body::discard_so_far(&mut body) {
+                let (limit, rest) = (api.catalog.listing().body_limit(), body.size_hint().exact());
+                // The next request can be found only if the rest is sure to come, and has a known length.
+                is_last |=
+                    expects_continue || rest.is_none_or(|it| limit.check(it as usize).is_err());
+                *discarding.lock() = Some(tokio::spawn(body::discard(body, limit)));
             }
             if let Ok(response) = &mut response
-                && connection.leaving.is_cancelled()
+                && is_last
             {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -83,6 +86,7 @@ pub(super) async fn serve(
             // It would miss a hang-up once it had read any byte ahead, so that is watched for here.
             .half_close(true)
             .max_buf_size(BUFFER_BYTES_MAX)
+            .max_headers(HEADERS_MAX)
             .serve_connection(TokioIo::new(io.clone()), service_fn(respond))
     );
     let closing = async {
@@ -98,14 +102,18 @@ pub(super) async fn serve(
         // An answer begins only while hyper is polled, which this follows.
         poll_fn(|_| if connection.is_serving() { Poll::Ready(()) } else { Poll::Pending }).await;
     };
+    let served = async {
+        tokio::select! {
+            biased;
+            ended = &mut hyper => return ended,
+            () = closing => hyper.as_mut().graceful_shutdown(),
+        }
+        hyper.await
+    };
     tokio::select! {
         biased;
-        ended = &mut hyper => ended?,
+        ended = served => ended?,
         () = abandoned => return Ok(()),
-        () = closing => {
-            hyper.as_mut().graceful_shutdown();
-            hyper.await?;
-        }
     }
     if is_http10.load(Relaxed) {
         connection.socket.reset_on_close(false);

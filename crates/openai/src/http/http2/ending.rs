@@ -4,16 +4,18 @@
 //! on it, fails every open stream when it reads one, and some requests that it is just sending. It is told
 //! only when its requests would be refused anyway, and it has no streams.
 
+use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Context;
 use std::time::Duration;
 
 use baton_runtime::Mutex;
 use h2::{Reason, server};
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep};
-use tokio_util::io::InspectReader;
+use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::data::Data;
 use crate::http::Io;
@@ -28,11 +30,17 @@ const OPENING_BYTES: usize = 24 + 9 + 7 * 6;
 /// httpx also fails finished answers if it reads a GOAWAY together with their ends.
 const READING_TIME: Duration = Duration::from_millis(250);
 
+/// A client reads so much without giving its window back, which would reset a connection that has closed.
+const UNREAD_BYTES_MAX: usize = 32 << 10;
+
 #[derive(Default)]
 pub(super) struct Ending {
     stage: Stage,
     /// The client's first bytes.
     opening: Arc<Mutex<Vec<u8>>>,
+    /// Since the connection last began a stream while it had none.
+    written_bytes: Arc<AtomicUsize>,
+    was_idle: bool,
     /// Runs from when a connection whose end is deferred first has no streams.
     reading: Option<Pin<Box<Sleep>>>,
 }
@@ -58,6 +66,20 @@ impl Ending {
                 wanted = wanted.saturating_sub(bytes.len());
             }
         })
+    }
+
+    pub(super) fn count<W: AsyncWrite>(&self, writer: W) -> impl AsyncWrite + use<W> {
+        let written = self.written_bytes.clone();
+        InspectWriter::new(writer, move |bytes| _ = written.fetch_add(bytes.len(), Relaxed))
+    }
+
+    /// Whether a client that has not answered the GOAWAY's ping could lose an answer by a close. It may be a
+    /// slow reader, or one that reads only when it has a request. To be called whenever `is_idle` changes.
+    pub(super) fn may_have_unread(&mut self, is_idle: bool) -> bool {
+        if mem::replace(&mut self.was_idle, is_idle) && !is_idle {
+            self.written_bytes.store(0, Relaxed);
+        }
+        !is_idle || self.written_bytes.load(Relaxed) > UNREAD_BYTES_MAX
     }
 
     pub(super) fn stage(&self) -> Stage {
