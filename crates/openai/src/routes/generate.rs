@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::Api;
 use super::head::Generate;
+use super::listener::Listener;
 use super::prompt::Parsed;
 use super::response::{Response, json, typed};
 use crate::Model;
@@ -192,6 +193,7 @@ impl Api {
             ask.constraint.into_iter().for_each(|it| renderer.constrain(it));
             Answer::new((subscribe(chat), renderer), Vec::new(), serving)
         };
+        early.into_iter().for_each(Listener::hand_over);
         Ok((Box::new(answer.with_meter(meter, &connection.socket)), framing, held))
     }
 

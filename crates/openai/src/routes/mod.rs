@@ -4,6 +4,7 @@ mod about;
 mod cancel;
 mod generate;
 mod head;
+mod listener;
 mod prompt;
 mod refusal;
 mod response;

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::shell::Subscription;
 use baton_gateway::{Code, Early, Error, Prompt};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, Recovery, RequestKey};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Api;
 use super::head::Generate;
+use super::listener::Listener;
 use crate::body::{self, Buffer, RequestBody};
 use crate::dialect::{Ask, mended, seems_batch};
 use crate::encode::{PromptEncoder, Scope};
@@ -38,7 +39,7 @@ impl Api {
         id: Id,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
-        early: &mut Option<Subscription>,
+        early: &mut Option<Listener>,
     ) -> Result<Parsed, Error> {
         let time_left = head.time_left();
         let read = self.read(head, id, body, connection, early);
@@ -54,9 +55,10 @@ impl Api {
         id: Id,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
-        early: &mut Option<Subscription>,
+        early: &mut Option<Listener>,
     ) -> Result<Parsed, Error> {
         let has_new_id = head.has_new_id;
+        let is_read = Notify::new();
         let parse = async {
             let read = match head.kept_body.take() {
                 Some(kept) => Ok(kept),
@@ -66,6 +68,7 @@ impl Api {
                     read
                 }
             };
+            is_read.notify_one();
             let retried = read.as_ref().ok().filter(|_| !has_new_id).map(|it| it.0.clone());
             let parsed = match self.wait_for_permit(head, read).await {
                 Ok((bytes, lease)) => self.parse(head, id.key, bytes, lease).await,
@@ -81,7 +84,15 @@ impl Api {
         };
         let cancelled = async {
             sleep(CANCELS_UNHEARD_MAX).await;
-            early.insert(self.gateway.listen(Early { id, has_new_id })).failure().await
+            tokio::select! {
+                biased;
+                () = is_read.notified() => {}
+                () = Listener::wait_for_turn(id.tenant) => {}
+            }
+            match Listener::new(&self.gateway, Early { id, has_new_id }, connection.memory()) {
+                Ok(listener) => early.insert(listener).failure().await,
+                Err(error) => error,
+            }
         };
         tokio::select! {
             biased;
