@@ -8,7 +8,7 @@
 
 **The fix.** After a 499 or a 503 on HTTP/1.1, the rest of a tenant's body is read and thrown away, within the limits that it had anyway ([`body.rs`](../../crates/openai/src/body.rs)).
 Another tester found that a drain still closed such a connection once its last stream had ended. It now waits, within `--drain-timeout`.
-A third found that it then waited 10 s for an upload that had ended, which is mended too. It still does if that upload ended with a trailer. To stop at the trailer did not help, and was undone, so that is [a known issue](../../docs/known-issues.md#operating-a-fleet).
+A third found that it then waited 10 s for an upload that had ended, which is mended too. It still does if that upload ended with a trailer. To stop at the trailer did not help, and was undone. It was [mended later](small-faults-of-http.md).
 
 **The tests.** `cargo test --test end_to_end -- only_once_it_has_sent cancelled_upload_that`.
 
