@@ -302,6 +302,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A late pre-vote deposed a healthy leader](a-late-pre-vote-deposed-a-leader.md)
 - [A late resume got a new name, and a second prompt on its bill](a-late-resume-got-a-new-name.md)
 - [A late resume revived an abandoned first stream](a-late-resume-revived-a-first-stream.md)
+- [A long batch prompt got interactive requests refused](a-long-batch-prompt-kept-its-deadline.md)
 - [A new table outlasted every answer that waited for it](a-new-table-outlasted-every-answer.md)
 - [A pattern cut a string at `<`](a-pattern-that-cut-a-string-at-a-less-than-sign.md)
 - [A pause past the lease lost answers](a-pause-past-the-lease-loses-answers.md)
@@ -326,6 +327,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A waiting resume left its log behind](a-waiting-resume-left-its-log-behind.md)
 - [Advice that `baton retire` refused](advice-that-retire-refused.md)
 - [An ID outlives its minute](an-id-outlives-its-minute.md)
+- [An idle worker admitted a prompt that it must fail](an-idle-worker-admitted-what-it-must-fail.md)
 - [An old cancel ends a new request](an-old-cancel-ends-a-new-request.md)
 - [An old kernel gives no proof of a dead NIC](an-old-kernel-gives-no-proof.md)
 - [An RDMA worker kept a stale address](an-rdma-worker-kept-a-stale-address.md)

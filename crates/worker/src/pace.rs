@@ -54,6 +54,13 @@ impl Pace {
         if now - self.measured_at > MEMORY { self.intended } else { self.measured }
     }
 
+    /// The same for passes of that much work. A late timer adds as much to a short pass as to a long one.
+    pub(crate) fn ratio_for(&self, now: Duration, work: Duration) -> f64 {
+        let sampled = self.samples.iter().map(|sample| sample.work).sum::<Duration>();
+        let part = sampled.div_duration_f64(work * self.samples.len().max(1) as u32).min(1.0);
+        self.intended + (self.ratio(now) - self.intended) * part
+    }
+
     pub(crate) fn expected_time(&self, now: Duration, work: Duration) -> Duration {
         work.mul_f64(self.ratio(now))
     }
@@ -113,5 +120,12 @@ mod tests {
         };
         assert_eq!(run(&[25, 25, 5000, 25]), (1.0, 1.0));
         assert_eq!(run(&[100; SAMPLES_MAX]), (4.0, 1.0));
+    }
+
+    #[test]
+    fn the_delay_of_short_passes_counts_for_little_in_long_ones() {
+        let (mut pace, ms) = (Pace::new(Profile::Quillmark, 1.0), Duration::from_millis);
+        (1..=4).for_each(|count| pace.observe(ms(12 * count), ms(8), ms(12)));
+        assert_eq!([4, 8, 64].map(|it| pace.ratio_for(ms(48), ms(it))), [1.5, 1.5, 1.0625]);
     }
 }

@@ -25,6 +25,8 @@ pub(crate) struct Setup {
     pub(crate) host_pages: u32,
     /// So many decode workers, from the first, have a pool of prefill's size.
     pub(crate) odd_decodes: usize,
+    /// So many prefill workers, from the first, run at half speed.
+    pub(crate) slow_prefills: usize,
     /// For prompts and answers, unless it is the default.
     pub(crate) gateway_memory_bytes: Option<usize>,
     pub(crate) layout: PageLayout,
@@ -129,6 +131,10 @@ impl Setup {
         } else {
             self.decode_pages
         }
+    }
+
+    pub(crate) fn slowdown(&self, worker: ProcessId) -> f64 {
+        if worker.0 < self.gateways + self.slow_prefills { 2.0 } else { 1.0 }
     }
 
     /// The seed of the model of a worker, or of a NIC's worker.

@@ -130,6 +130,10 @@ impl Retries {
         self.refusals.of_prompt += 1;
     }
 
+    pub(super) fn was_prompt_refused(&self) -> bool {
+        self.refusals.of_prompt > 0
+    }
+
     pub(super) fn prompt_tries_left(&self, is_shedding: bool) -> u32 {
         let tries = if is_shedding { 1 } else { PROMPT_REFUSALS_MAX };
         tries.saturating_sub(self.refusals.of_prompt)

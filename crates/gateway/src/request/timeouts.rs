@@ -24,6 +24,9 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// only where passes grow faster than the objective does, or while a log is drawn again.
 const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 
+/// A shorter batch prompt takes too little time to keep an interactive one out.
+const GIVES_WAY_FROM_TOKENS: usize = 32_768;
+
 /// A resume whose answer is being generated again has its status by then. A quicker one keeps a true
 /// status code, should it prove to be of another answer.
 const CATCHING_UP_AFTER: Duration = Duration::from_secs(4);
@@ -195,7 +198,8 @@ impl Request {
 
     /// Whether the token of this attempt may come after the limit.
     pub(super) fn may_overrun(&self, context: &Context) -> bool {
-        self.state.transfer().is_some_and(|it| self.limit_at(context, it.route.source).may_overrun)
+        let limit = self.state.transfer().map(|it| self.limit_at(context, it.route.source));
+        limit.is_some_and(|it| it.may_overrun || it.may_give_way == Some(true))
     }
 
     /// How long that source may take over the prompt before the request is failed.
@@ -210,6 +214,9 @@ impl Request {
             may_overrun: self.details.retries.faults() == 0
                 && source.may_overrun
                 && (is_long || !source.pulls),
+            may_give_way: (self.class.is_batch()
+                && self.answer.position() >= GIVES_WAY_FROM_TOKENS)
+                .then_some(true),
         }
     }
 

@@ -28,8 +28,8 @@ pub struct Waiting {
     pub is_deferred: bool,
     /// It is a stream in mid-answer.
     pub is_running: bool,
-    /// It is a new request, so long that postponing it makes no time for others, and its first token
-    /// may overrun its limit. No other is deferred, since it would then be failed.
+    /// It is a new request or batch work, so long that postponing it makes no time for others, and its
+    /// first token may overrun its limit. No other is deferred, since it would then be failed.
     pub may_be_deferred: bool,
 }
 
@@ -47,6 +47,8 @@ pub struct Queue {
 pub struct Forecast {
     pub starts_at: Duration,
     pub pace: f64,
+    /// The best that a long prompt can hope for, with the machine to itself.
+    pub best_pace: f64,
     /// It has only the time between its steps.
     pub is_lending: bool,
 }
@@ -64,6 +66,12 @@ impl Waiting {
 impl Forecast {
     pub fn done_at(self, work: Duration) -> Duration {
         self.starts_at + work.mul_f64(self.pace)
+    }
+
+    /// Whether the prompt would pass its limit, even with only that much work ahead of it.
+    pub fn must_fail(self, prompt: &Waiting, work_ahead: Duration) -> bool {
+        let done_at = Self { pace: self.best_pace, ..self }.done_at(work_ahead + prompt.work);
+        prompt.fails_at.is_some_and(|fails_at| done_at > fails_at)
     }
 
     /// How long from `now` until the interactive prompts are done, and how much longer the batch ones take.
@@ -151,6 +159,23 @@ impl Queue {
             let due_at = due_at.saturating_sub(Duration::from_nanos(1));
             self.push(Waiting { due_at, last_due_at: due_at, is_postponed: true, ..waiting });
         }
+    }
+
+    /// Defers the batch prompts that may be, unless there is time for `new` beside them. Returns how many.
+    pub(super) fn defer_batch_for(&mut self, forecast: Forecast, new: &Waiting) -> u64 {
+        if self.timely_work.batch.is_zero() {
+            return 0;
+        }
+        let long = self.timely.values().filter(|it| it.account.is_batch() && it.may_be_deferred);
+        let long = Vec::from_iter(long.copied());
+        if long.is_empty() || self.has_time_for(forecast, new, OVERTAKING_MARGIN, None) {
+            return 0;
+        }
+        for waiting in &long {
+            self.remove(waiting.due_at, waiting.owner);
+            self.push(Waiting { is_deferred: true, ..*waiting });
+        }
+        long.len() as u64
     }
 
     /// Where a prompt that has been admitted is to go. A stream is due at once, but it goes behind any

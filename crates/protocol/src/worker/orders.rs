@@ -177,6 +177,9 @@ pub struct FirstTokenLimit {
     /// It is not failed while its own passes or transfer make progress.
     #[n(1)]
     pub may_overrun: bool,
+    /// The same, for batch work that is to be late only if interactive prompts need its time.
+    #[n(2)]
+    pub may_give_way: Option<bool>,
 }
 
 /// Send the pages of a stream's first `tokens` under a ticket. If it is running, it goes on.

@@ -65,6 +65,7 @@ impl Dice {
             prefill_pages: ROOMY_PAGES,
             decode_pages: ROOMY_PAGES,
             odd_decodes: 0,
+            slow_prefills: 0,
             gateway_memory_bytes: None,
             profile: Profile::Quillmark,
             is_elastic: self.one_in(2),

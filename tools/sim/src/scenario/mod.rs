@@ -232,6 +232,7 @@ impl Dice {
             host_pages: 0,
             models: Default::default(),
             odd_decodes: 0,
+            slow_prefills: 0,
             gateway_memory_bytes: None,
             layout: "128".parse().expect("the smallest page"),
             profile: if self.one_in(5) { Profile::Instant } else { Profile::Quillmark },

@@ -8,6 +8,7 @@ mod conversations;
 mod deferrals;
 mod fairness;
 mod large_pages;
+mod long_prompts;
 mod lost_zones;
 mod refusals;
 mod zones;

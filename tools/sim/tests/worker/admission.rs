@@ -356,7 +356,11 @@ fn held_streams_go_on_if_all_the_others_leave_during_a_lent_pass() {
 /// Streams fill the machine after a long prompt was admitted.
 fn full_lender(may_overrun: bool) -> Solo {
     let mut lender = elastic_worker(20_000);
-    let limit = Some(FirstTokenLimit { due_in: Duration::from_millis(4400), may_overrun });
+    let limit = Some(FirstTokenLimit {
+        due_in: Duration::from_millis(4400),
+        may_overrun,
+        may_give_way: None,
+    });
     let long = Prefill { limit, ..order(2000, &Request::new(2000, 150_000, 1).prompt) };
     assert_eq!(lender.call(GATEWAY, Call::Prefill(long)), None);
     fill(&mut lender, 1);

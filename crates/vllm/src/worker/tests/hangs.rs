@@ -39,3 +39,29 @@ fn nobody_stays_blamed_once_vllm_has_spoken_again() {
         assert!(actions(&mut worker).iter().any(is_cleared));
     }
 }
+
+/// It takes 140 ms at the pace that was measured at the start, and would be failed after 60.
+#[test]
+fn a_prompt_that_would_be_failed_is_refused_until_vllm_proves_quicker() {
+    let (mut worker, mut now) = (worker(Role::Prefill), NOW);
+    let refusals = (1..=20).position(|attempt| {
+        let Call::Prefill(usual) = prompt(attempt, 0, 50) else { unreachable!() };
+        let limit = Some(baton_protocol::FirstTokenLimit {
+            due_in: ms(60),
+            may_overrun: false,
+            may_give_way: None,
+        });
+        worker.call(now, GATEWAY, Call::Prefill(Prefill { limit, ..usual }));
+        let mut is_admitted = false;
+        while let Some(action) = worker.outbox.actions.pop_front() {
+            is_admitted |= matches!(action, Action::Reply(_, Reply::Accepted { .. }));
+            if let Action::Start(job, Request::Prefill { tokens, .. }) = action {
+                now += ms(40 + tokens.len() as u64) / 4;
+                worker.handle(now, job, Event::Staged { cached_tokens: 0, handle: "{}".into() });
+            }
+        }
+        now += ms(1000);
+        is_admitted
+    });
+    assert!(matches!(refusals, Some(1..10)), "{refusals:?}");
+}

@@ -1,0 +1,85 @@
+//! Prompts that take seconds: where they are admitted, and what they leave for others.
+
+use std::time::Duration;
+
+use baton_lab::check::promised_first_token;
+use baton_lab::record::{Fate, Record};
+use baton_lab::score::is_good;
+use baton_lab::traffic::Class;
+
+use super::{Ask, DECODE, HOG, MODEST, Records, ask, every, fleet};
+use crate::Scenario;
+use crate::faults::Harm;
+
+/// Each would take a slow worker over 9 s, and has 7.
+fn fates_on(prefills: usize, slow_prefills: usize, class: Class) -> Vec<Fate> {
+    let long = Ask { class, ..ask(250_000, 1) };
+    let mut scenario = fleet(20_000).sending(MODEST, long, every(8000, 500..32_000));
+    (scenario.setup.prefill, scenario.setup.slow_prefills) = (prefills, slow_prefills);
+    scenario.until(33_000).0.iter().map(Record::fate).collect()
+}
+
+#[test]
+fn a_prompt_that_slow_workers_would_fail_finds_the_quick_one() {
+    for class in [Class::Interactive, Class::Batch] {
+        for slow in [1, 5] {
+            assert_eq!(fates_on(slow + 1, slow, class), [Fate::Complete; 4], "{slow}, {class:?}");
+        }
+    }
+}
+
+#[test]
+fn a_prompt_that_every_worker_would_fail_is_refused() {
+    for class in [Class::Interactive, Class::Batch] {
+        assert_eq!(fates_on(1, 1, class), [Fate::Busy; 4], "{class:?}");
+    }
+}
+
+fn with_a_long_batch_prompt(answer: u32) -> Scenario {
+    fleet(100_000).sending(HOG, Ask { class: Class::Batch, ..ask(250_000, answer) }, [500])
+}
+
+/// Each takes 150 ms of the prefill worker.
+fn beside_chats(scenario: Scenario, every_ms: usize, from_ms: u64) -> Records {
+    let chats = every(every_ms, from_ms..from_ms + 20_000);
+    let records = scenario.sending(MODEST, ask(20_000, 2), chats).until(from_ms + 40_000);
+    let harmed = records.of(MODEST).filter(|it| is_good(it) != Some(true)).count();
+    assert_eq!(harmed, 0, "interactive requests were refused or late");
+    assert_eq!(records.0[0].fate(), Fate::Complete);
+    records
+}
+
+fn is_in_time(record: &Record) -> bool {
+    let limit = record.due + promised_first_token(record.prompt_tokens);
+    record.first_token().unwrap_or(Duration::MAX) <= limit
+}
+
+#[test]
+fn a_long_batch_prompt_gets_no_interactive_request_refused() {
+    beside_chats(with_a_long_batch_prompt(2), 200, 1000);
+}
+
+#[test]
+fn nor_does_a_long_batch_stream_that_is_computed_again() {
+    let lost = with_a_long_batch_prompt(500)
+        .with(8000..8100, Harm::Kill(super::PREFILL))
+        .with(9000..9100, Harm::Kill(DECODE));
+    beside_chats(lost, 180, 10_000);
+}
+
+#[test]
+fn a_long_batch_prompt_is_in_time_if_interactive_ones_leave_it_enough() {
+    assert!(is_in_time(&beside_chats(with_a_long_batch_prompt(2), 700, 1000).0[0]));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Both together need more time than the worker has.
+    #[test]
+    #[should_panic(expected = "its first token was late")]
+    fn a_long_batch_prompt_that_gives_way_has_its_first_token_in_time() {
+        let records = beside_chats(with_a_long_batch_prompt(2), 200, 1000);
+        assert!(is_in_time(&records.0[0]), "its first token was late");
+    }
+}
