@@ -13,6 +13,7 @@
 //!    is short, and moved if pages are. For a tenant within an equal share, that level is an equal share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::f64::consts::LN_2;
 use std::time::Duration;
 
 use baton_protocol::{Account, Demand, FairShare, Weight};
@@ -23,6 +24,9 @@ pub const ROOM_SAVED_FOR: Duration = Duration::from_millis(200);
 
 /// How long slack is kept after it was last missed.
 pub(crate) const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
+
+/// Of the sums of what each tenant has asked for, and has been given.
+pub(crate) const HALF_LIFE: Duration = Duration::from_secs(2);
 
 /// With no keys configured, anyone can make up tenants.
 pub(crate) const TENANTS_MAX: usize = 4096;
@@ -173,6 +177,11 @@ impl Shares {
     fn of(&self, account: Account) -> f64 {
         self.usage.get(&account).copied().unwrap_or_default()
     }
+}
+
+/// The steady rate at which a decaying sum comes to that much.
+pub(crate) fn per_second(sum: f64) -> f64 {
+    sum * LN_2 / HALF_LIFE.as_secs_f64()
 }
 
 pub(crate) fn weight_of(account: Account) -> f64 {

@@ -3,6 +3,7 @@
 
 mod admission;
 mod batch;
+mod headroom;
 mod queue;
 
 pub use admission::{Admission, Applicant};

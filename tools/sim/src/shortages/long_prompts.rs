@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_lab::check::promised_first_token;
 use baton_lab::record::{Fate, Record};
 use baton_lab::score::is_good;
-use baton_lab::traffic::Class;
+use baton_lab::traffic::{Class, Tenant};
 
 use super::{Ask, DECODE, HOG, MODEST, Records, ask, every, fleet};
 use crate::Scenario;
@@ -72,6 +72,39 @@ fn a_long_batch_prompt_is_in_time_if_interactive_ones_leave_it_enough() {
     assert!(is_in_time(&beside_chats(with_a_long_batch_prompt(2), 700, 1000).0[0]));
 }
 
+/// The hogs have overloaded prefill for 5 s when a tenant begins to ask for a little under an equal share.
+#[track_caller]
+fn assert_newcomer_is_served(hogs: u32, flood: &[Ask]) {
+    let mut scenario = fleet(100_000);
+    for (hog, at_ms) in (1..=hogs).cycle().zip(every(100, 500..12_000)) {
+        scenario = flood.iter().fold(scenario, |it, &ask| it.sending(Tenant(hog), ask, [at_ms]));
+    }
+    let at_ms = every(58 * (hogs as usize + 1), 5505..12_000);
+    let records = scenario.sending(MODEST, ask(7000, 2), at_ms).until(19_000);
+    records.assert_overloaded();
+    assert_eq!(records.0.iter().find_map(Record::failure), None);
+    assert_eq!(records.served(MODEST, 0), 100, "a modest tenant was refused");
+}
+
+#[test]
+fn floods_of_long_prompts_leave_time_for_a_tenant_that_has_yet_to_ask() {
+    for (hogs, tokens) in [(1, 90_000), (1, 120_000), (1, 200_000), (2, 120_000), (4, 60_000)] {
+        assert_newcomer_is_served(hogs, &[ask(tokens, 1)]);
+    }
+}
+
+#[test]
+fn a_hogs_short_prompts_do_not_take_the_time_that_its_long_ones_leave() {
+    assert_newcomer_is_served(1, &[ask(120_000, 1), ask(8000, 1)]);
+}
+
+#[test]
+fn one_long_prompt_gets_none_of_its_tenants_short_ones_refused() {
+    let scenario = fleet(100_000).sending(HOG, ask(250_000, 1), [500]);
+    let records = scenario.sending(HOG, ask(2000, 1), every(100, 550..6000)).until(9000);
+    assert_eq!(records.served(HOG, 0), 100);
+}
+
 mod known_issues {
     use super::*;
 
@@ -81,5 +114,12 @@ mod known_issues {
     fn a_long_batch_prompt_that_gives_way_has_its_first_token_in_time() {
         let records = beside_chats(with_a_long_batch_prompt(2), 200, 1000);
         assert!(is_in_time(&records.0[0]), "its first token was late");
+    }
+
+    /// That prompt needs two thirds of the time until it would be failed.
+    #[test]
+    #[should_panic(expected = "a modest tenant was refused")]
+    fn one_very_long_prompt_leaves_half_of_the_time_for_a_newcomer() {
+        assert_newcomer_is_served(1, &[ask(250_000, 1)]);
     }
 }
