@@ -307,6 +307,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A pattern cut a string at `<`](a-pattern-that-cut-a-string-at-a-less-than-sign.md)
 - [A pause past the lease lost answers](a-pause-past-the-lease-loses-answers.md)
 - [A paused stream kept its tenant's resumes out](a-paused-stream-kept-its-tenants-resumes-out.md)
+- [A place in line makes no pages](a-place-in-line-makes-no-pages.md)
 - [A proxy cannot tell a long answer from a dead gateway](a-proxy-cannot-tell-a-long-answer-from-a-dead-gateway.md)
 - [A random key looked like a comment](a-random-key-looked-like-a-comment.md)
 - [A resume beside a waiting duplicate was told that its answer was lost](a-resume-beside-a-waiting-duplicate.md)
@@ -343,6 +344,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Duplicates fight over a later choice](duplicates-fight-over-a-later-choice.md)
 - [Each drain trusted the other's copy](each-drain-trusted-the-others-copy.md)
 - [`end-silent.sh` misread curl's errors](end-silent-misread-curls-errors.md)
+- [Long prompts filled the queue to their deadlines](long-prompts-filled-the-queue-to-their-deadlines.md)
 - [Lost packets to the leader caused 503s, and a lost table a late one](lost-packets-to-the-leader-caused-503s.md)
 - [One line between the stages, for workers that differ](one-line-for-workers-that-differ.md)
 - [The last worker served nothing](the-last-worker-served-nothing.md)

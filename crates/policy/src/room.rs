@@ -19,6 +19,11 @@ const SLACK_DIVISOR: usize = 16;
 /// for one that has gone. Any other waits for its pages, or has a stream preempted.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
+/// A prompt cannot be preempted, and one of this length keeps its pages for longer than a request can wait.
+/// So it leaves room for longer: as long as a fleet may take to forget an overload.
+const LONG_PROMPT_TOKENS: usize = 100_000;
+const KEPT_FROM_LONG_PROMPTS_FOR: Duration = Duration::from_secs(9);
+
 /// An engine's pool, in its own pages.
 #[derive(Clone, Copy)]
 pub struct PoolSpace {
@@ -34,15 +39,20 @@ pub struct PoolSpace {
 pub struct Room {
     /// Each tenant's latest request: its weight, when it came, and its pages.
     asked: BTreeMap<Account, (Duration, usize)>,
+    /// The same for those that no longer count as active.
+    asked_earlier: BTreeMap<Account, (Duration, usize)>,
     swept_at: Duration,
 }
 
 impl Room {
     pub fn note(&mut self, now: Duration, account: Account, pages: usize) {
         if now - self.swept_at > ROOM_SAVED_FOR {
-            self.asked.retain(|_, (at, _)| now - *at < CONTENTION_MEMORY);
+            let gone = self.asked.extract_if(.., |_, (at, _)| now - *at >= CONTENTION_MEMORY);
+            self.asked_earlier.extend(gone);
+            self.asked_earlier.retain(|_, (at, _)| now - *at < KEPT_FROM_LONG_PROMPTS_FOR);
             self.swept_at = now;
         }
+        self.asked_earlier.remove(&account);
         if self.asked.remove(&account).is_some() || self.asked.len() < TENANTS_MAX {
             self.asked.insert(account, (now, pages));
         }
@@ -90,11 +100,15 @@ impl Room {
         holdings: impl Iterator<Item = (Account, f64)>,
     ) -> bool {
         let left = pool.available.saturating_sub(new_pages + pool.size / SLACK_DIVISOR);
-        let others = self.asked.iter().filter(|(other, (at, _))| {
-            **other != account && other.class == account.class && now - *at < KEPT_FOR
+        let is_long = new_pages * pool.page_tokens >= LONG_PROMPT_TOKENS;
+        let kept_for = if is_long { KEPT_FROM_LONG_PROMPTS_FOR } else { KEPT_FOR };
+        let earlier = self.asked_earlier.iter().take_while(|_| is_long);
+        let others = self.asked.iter().chain(earlier).filter(|(other, (at, _))| {
+            **other != account && other.class == account.class && now - *at < kept_for
         });
         let mut shut_out = others.filter(|(_, (_, wanted))| *wanted > left).peekable();
         shut_out.peek().is_some() && {
+            let holdings = holdings.chain(shut_out.clone().map(|(&other, _)| (other, 0.0)));
             let shares = self.shares(account.class, pool, holdings, Some(account));
             let gives_way_to = |other: Account, wanted: f64| match other.weight.cmp(&account.weight)
             {

@@ -276,8 +276,52 @@ fn a_prompt_of_a_third_of_a_pool_is_admitted_among_hogs_short_requests() {
     assert_served(served(80), served(200));
 }
 
+/// Each of the hog's prompts would keep the whole pool for 5 s.
+#[test]
+fn very_long_prompts_leave_room_for_a_tenant_that_asks_every_few_seconds() {
+    let scenario = beside_prompts_of(100, 16_000, 30_000);
+    let records = scenario.sending(MODEST, ask(200, 2), every(4300, 300..19_000)).until(36_000);
+    assert_eq!(records.served(MODEST, 0), 100, "a modest tenant was kept out");
+    assert!(records.of(HOG).any(|it| it.first_token().is_some()), "the room was kept for good");
+}
+
+/// No hog has much more than the next. The newcomer wants 60 streams, and its share of a step is 80.
+#[test]
+fn five_tenants_with_endless_streams_give_up_a_share_and_not_just_the_slack() {
+    let mut scenario = fleet(100_000);
+    for (hog, at_ms) in (1..=5).cycle().zip(every(5, 500..9000)) {
+        scenario = scenario.sending(Tenant(hog), ask(20, ENDLESS), [at_ms]);
+    }
+    let records = scenario.sending(MODEST, ask(20, ENDLESS), every(50, 6000..9000)).until(12_000);
+    records.assert_overloaded();
+    assert!(records.longest_pause(MODEST) < Duration::from_millis(100));
+}
+
 mod known_issues {
     use super::*;
+    use crate::ids::ProcessId;
+
+    /// The hog has four fifths of every pool. The other tenant would have under a fifth of them all.
+    #[test]
+    #[should_panic(expected = "a modest tenant was kept out")]
+    fn a_hog_with_one_stream_at_each_gateway_gives_way() {
+        let served = |hogs_gateways| {
+            let mut scenario = fleet(1000).sending(HOG, ask(12_800, 2000), every(300, 500..2900));
+            for (script, gateway) in scenario.scripts.iter_mut().zip((0..hogs_gateways).cycle()) {
+                script.gateway = Some(ProcessId(gateway));
+            }
+            scenario = scenario.sending(MODEST, ask(1600, 2000), every(100, 3000..3800)).sending(
+                MODEST,
+                ask(4000, 2),
+                every(2000, 5000..12_000),
+            );
+            scenario.scripts.iter_mut().for_each(|it| _ = it.gateway.get_or_insert(ProcessId(0)));
+            let setup = &mut scenario.setup;
+            (setup.gateways, setup.decode, setup.prefill_pages) = (8, 8, 100_000);
+            scenario.until(14_000).served(MODEST, 5000)
+        };
+        assert_served(served(1), served(8));
+    }
 
     /// Each of these prompts takes 5 s, and `busy` must come within 2.
     #[test]

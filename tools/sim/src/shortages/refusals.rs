@@ -101,4 +101,21 @@ mod known_issues {
         assert_eq!(fate(0), Fate::Complete, "the control");
         assert_eq!(fate(8), Fate::Complete, "a long prompt was refused after the overload");
     }
+
+    /// Twelve of the overload's clients come back. Three prompts fit a pool, but not with their answers.
+    #[test]
+    #[should_panic(expected = "a stream paused after the overload")]
+    fn no_stream_pauses_while_the_clients_of_an_overload_still_retry() {
+        let pause_ms = |answer| {
+            let mut scenario = fleet(500)
+                .sending(HOG, ask(2800, 200), every(20, 1000..4000))
+                .sending(MODEST, ask(2500, answer), every(50, 14_000..14_600));
+            scenario.setup.decode = 4;
+            let records = scenario.until(30_000);
+            records.assert_overloaded();
+            records.longest_pause(MODEST).as_millis()
+        };
+        assert!(pause_ms(100) < 500, "the control");
+        assert!(pause_ms(220) < 500, "a stream paused after the overload");
+    }
 }
