@@ -320,6 +320,13 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [With no table, a stream failed because its decode paused or filled](a-stream-that-left-home-with-no-table.md)
 - [A stuck disk stopped `baton up` from restarting nodes](a-stuck-disk-stopped-restarts.md)
 - [A swap that won against nobody](a-swap-that-won-against-nobody.md)
+- [A holder that nobody asked](a-holder-that-nobody-asked.md)
+- [A cancel that missed later choices](a-cancel-that-missed-later-choices.md)
+- [Retries that gave up first](retries-that-gave-up-first.md)
+- [A move just as the table went](a-move-just-as-the-table-went.md)
+- [Logs with one copy left](logs-with-one-copy-left.md)
+- [Duplicates that were both refused](duplicates-that-were-both-refused.md)
+- [Waits that other promises limit](waits-that-other-promises-limit.md)
 - [A tenant's terms were copied into its requests](a-tenants-terms-were-copied.md)
 - [A usage log held back a resume's status](a-usage-log-held-back-a-resumes-status.md)
 - [A usage log on standard output failed under systemd](a-usage-log-on-a-socket.md)

@@ -32,16 +32,14 @@ struct Client {
     stream: Option<(ModelId, Stream)>,
     /// Its body is still being read or parsed.
     is_early: bool,
-    /// No other client with a body has had its key while it has.
-    was_always_alone: bool,
+    /// Another client with its key has left meanwhile, and may have had some of the answer.
+    follows_a_reader: bool,
+    is_withdrawn: bool,
 }
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
         let other = self.with(key).next().filter(|&it| !self.is_early(it));
-        if let Some(other) = other {
-            self.connected.entry(other).and_modify(|it| it.was_always_alone = false);
-        }
         self.insert(
             id,
             Client {
@@ -49,8 +47,9 @@ impl Clients {
                 deadline,
                 has_finished: false,
                 stream: None,
+                is_withdrawn: false,
                 is_early: false,
-                was_always_alone: other.is_none(),
+                follows_a_reader: other.is_some_and(|it| self.connected[&it].follows_a_reader),
             },
         );
     }
@@ -64,8 +63,9 @@ impl Clients {
                 deadline: None,
                 has_finished: true,
                 stream: None,
+                is_withdrawn: false,
                 is_early: true,
-                was_always_alone: false,
+                follows_a_reader: false,
             },
         );
     }
@@ -80,8 +80,13 @@ impl Clients {
         self.connected.contains_key(&id)
     }
 
-    pub(crate) fn key_if_always_alone(&self, id: ClientId) -> Option<RequestKey> {
-        self.connected.get(&id).filter(|it| it.was_always_alone).map(|it| it.key)
+    /// Notes that it will be sent nothing. Returns its key, if no other client has had that answer or waits for it.
+    pub(crate) fn withdraw(&mut self, id: ClientId) -> Option<RequestKey> {
+        let client =
+            self.connected.get_mut(&id).filter(|it| !it.is_early && !it.follows_a_reader)?;
+        client.is_withdrawn = true;
+        let key = client.key;
+        self.with(key).all(|it| it == id || self.is_early(it)).then_some(key)
     }
 
     pub(crate) fn is_early(&self, id: ClientId) -> bool {
@@ -127,11 +132,17 @@ impl Clients {
 
     /// Returns its request, and whether it had been handed the whole answer.
     pub(crate) fn remove(&mut self, id: ClientId) -> Option<(RequestKey, bool)> {
-        let Client { key, deadline, has_finished, is_early, .. } = self.connected.remove(&id)?;
+        let Client { key, deadline, has_finished, is_early, is_withdrawn, .. } =
+            self.connected.remove(&id)?;
         if let Some(deadline) = deadline {
             self.deadlines.remove(&(deadline, id));
         }
         self.by_key.remove(&(key, is_early, id));
+        if !is_early && !is_withdrawn {
+            for other in Vec::from_iter(self.with(key).take_while(|&it| !self.is_early(it))) {
+                self.connected.entry(other).and_modify(|it| it.follows_a_reader = true);
+            }
+        }
         Some((key, has_finished))
     }
 

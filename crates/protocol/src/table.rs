@@ -423,6 +423,9 @@ pub struct Renewal {
     /// For how long sampled answers have been kept past their minute, and for how much longer they will be.
     #[n(9)]
     pub grace: Option<(Duration, Duration)>,
+    /// The leases that have been renewed in the last minute.
+    #[n(10)]
+    pub gateways: Option<Vec<(LeaseId, Lessee)>>,
 }
 
 /// What one gateway tells another of its table.

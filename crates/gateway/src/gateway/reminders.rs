@@ -7,9 +7,9 @@ use std::time::Duration;
 use baton_protocol::{AttemptId, Call, Park, Priority, RequestKey};
 
 use super::Gateway;
+use crate::LinkId;
 use crate::backups::{Choice, REMINDER_INTERVAL};
-use crate::models::ModelId;
-use crate::retry_cache::CachedAnswer;
+use crate::models::{Model, ModelId};
 
 const REMINDERS_PER_TICK: usize = 128;
 
@@ -19,26 +19,44 @@ impl Gateway {
             let Some((client, key, model, stream)) = self.clients.pop_reminder(now) else { return };
             self.clients.remind_at(now + REMINDER_INTERVAL, client);
             self.keep_cached(now, key);
-            let model = &mut self.models[model];
-            let link = model.router.keep_log(now, &stream, Priority::Running);
-            let Some(cached) = self.retry_cache.get_mut(key) else { continue };
-            let &mut CachedAnswer { tenant, prompt, ref log, .. } = cached;
-            // A new link may lead to a new process. The table names that stream, so no swap is needed.
-            if let Some(link) = link.filter(|&it| cached.kept_on != Some(it))
-                && cached.stream.id == stream.id
-                && log.finish.is_some()
-                && log.origin.is_some_and(|it| model.router.takes_log(link, it.engine))
-                && model.admission.logs.may_send_log(log.weight())
-            {
-                // No request waits for the reply.
-                let (attempt, stream, finish) = (AttemptId(stream.id.0), stream.id, log.finish);
-                let log = self.cipher.seal_log(key, prompt, log);
-                model
-                    .router
-                    .tell(link, Call::Park(Park { attempt, stream, tenant, key, log, finish }));
-                cached.kept_on = Some(link);
+            let link = self.models[model].router.keep_log(now, &stream, Priority::Running);
+            if self.retry_cache.get(key).is_some_and(|it| it.stream.id == stream.id) {
+                self.park_ended_log(now, key, model, link);
             }
         }
+    }
+
+    /// Gives the log back to its decode, whose `link` may lead to a new process. If that one has gone or is going,
+    /// a sampled answer's goes to another.
+    fn park_ended_log(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        model: ModelId,
+        link: Option<LinkId>,
+    ) {
+        let cached = self.retry_cache.get_mut(key).filter(|it| it.log.finish.is_some());
+        let Some((origin, cached)) = cached.and_then(|it| Some((it.log.origin?, it))) else {
+            return;
+        };
+        let Model { router, admission, .. } = &mut self.models[model];
+        // No request waits for the reply.
+        let (attempt, stream) = (AttemptId(cached.stream.id.0), cached.stream.id);
+        let must_move = cached.is_sampled && !link.is_some_and(|it| router.still_keeps_logs(it));
+        let keeper = must_move.then(|| router.choose_keeper(origin.engine, attempt)).flatten();
+        if let Some(link) = keeper.or(link).filter(|&it| cached.kept_on != Some(it))
+            && router.takes_log(link, origin.engine)
+            && admission.logs.may_send_log(cached.log.weight())
+        {
+            let (tenant, finish) = (cached.tenant, cached.log.finish);
+            let log = self.cipher.seal_log(key, cached.prompt, &cached.log);
+            router.tell(link, Call::Park(Park { attempt, stream, tenant, key, log, finish }));
+            cached.kept_on = Some(link);
+            (cached.stream.decode, cached.stream.decode_address) =
+                (link.node, router.address(link));
+            self.clients.note_stream(key, model, &cached.stream);
+        }
+        self.ids.relocate(now, key, cached.version, &cached.stream);
     }
 
     /// Tells the decodes of its cached answers that they are about to have the last copies.

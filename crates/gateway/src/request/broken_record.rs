@@ -2,15 +2,18 @@
 //! of this gateway's hold.
 //!
 //! This gateway has then put its own version back, and a later one may be forgotten. So its decode is asked
-//! whether it still has the stream. Until it has said so, a sampled answer's win counts only if this gateway
-//! has never been away for as long as a rival would remember its own.
+//! whether it still has the stream. Until it has said so, a sampled answer's win counts only if any rival
+//! would have restored its own: this gateway has not been away for a minute, and no gateway has been lost with the table
+//! since a rival took the log.
 
 use std::time::Duration;
 
+use baton_protocol::table::Version;
 use baton_protocol::{AttemptId, Call, Priority, StreamId, mix};
 
 use super::home::Home;
-use super::{Context, Request, State, Stream};
+use super::swaps::Shared;
+use super::{Context, Hold, Request, State, Stream};
 use crate::Error;
 use crate::router::Reach;
 use crate::takeover::Takeover;
@@ -63,10 +66,34 @@ impl Request {
 
     /// Its swap has won.
     pub(super) fn check_win(&mut self, context: &mut Context) {
-        if self.needs_proof(context) {
-            return self.disown(context);
+        let needs_proof = self.needs_proof(context);
+        let (count, swaps) = (self.version().map(|it| it.count), &mut self.details.swaps);
+        let shared = swaps.shared.take_if(|it| Some(it.count) < count);
+        if !needs_proof {
+            swaps.sole_at = context.now;
+        } else if shared.is_some_and(|it| it.is_adopted)
+            && !context.ids.has_been_away_since(swaps.sole_at)
+        {
+            // It takes the answer over as any other gateway would, with no log of its own.
+            swaps.begin_wait(context.awake);
+            self.end_attempt(context);
+            (self.takeover, self.hold) =
+                (Takeover::Reading { log_of: None }, Hold::DueAt(Duration::ZERO));
+        } else {
+            self.disown(context);
         }
-        self.details.swaps.sole_at = context.now;
+    }
+
+    /// Another gateway has had the log of that version. One that has its ending can get no other.
+    pub(crate) fn note_shared(&mut self, version: Option<Version>, is_adopted: bool) {
+        if self.log().finish.is_none() || self.takeover.is_swapping() {
+            let count = version.map_or(0, |it| it.count);
+            let shared = self.details.swaps.shared.get_or_insert(Shared { count, is_adopted });
+            *shared = Shared {
+                count: count.max(shared.count),
+                is_adopted: is_adopted && shared.is_adopted,
+            };
+        }
     }
 
     /// Ends an answer that may have had another ending elsewhere. The table is left naming a stream that no
@@ -86,7 +113,9 @@ impl Request {
     }
 
     fn needs_proof(&self, context: &Context) -> bool {
-        context.ids.has_been_away_since(self.details.swaps.sole_at) && self.is_unproven(context)
+        let (ids, swaps) = (&context.ids, &self.details.swaps);
+        let may_be_lost = swaps.shared.is_some() && ids.has_lost_a_gateway_since(swaps.sole_at);
+        (may_be_lost || ids.has_been_away_since(swaps.sole_at)) && self.is_unproven(context)
     }
 
     fn is_unproven(&self, context: &Context) -> bool {

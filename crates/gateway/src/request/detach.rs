@@ -206,9 +206,9 @@ impl Request {
         if !matches!(self.state, State::Detaching(Asked::Gateway(asked)) if asked == id) {
             return;
         }
-        if is_delivering && self.details.chat.sampling.choice.is_some() {
-            // Only a request's first choice gives way, or two duplicates could each lose one. This
-            // one waits as for a silent gateway. If its client is still here then, it takes the stream back.
+        if is_delivering && !self.may_give_way(context) {
+            // It waits as for a silent gateway. If its client is still here then, it takes the stream back.
+            self.details.has_met_a_rival = true;
             return;
         } else if is_delivering {
             self.give_way(context);
@@ -224,6 +224,14 @@ impl Request {
             Ok(_) => self.miss_log(context, Miss::Silence),
             Err(miss) => self.miss_log(context, miss),
         }
+    }
+
+    /// Two duplicates must not each lose a choice, so their first decides. If both are still there when they
+    /// meet again, that one has ended, and the leases decide alike for all the rest.
+    fn may_give_way(&self, context: &Context) -> bool {
+        let Takeover::Detaching { owner, .. } = &self.takeover else { return true };
+        self.details.chat.sampling.choice.is_none()
+            || (self.details.has_met_a_rival && context.ids.lease() < owner.version.lease)
     }
 
     fn take_log(&mut self, context: &mut Context) {
@@ -329,6 +337,7 @@ impl Request {
     pub(crate) fn give_up_log(&mut self, context: &mut Context) -> Log {
         self.details.swaps.set_has_a_rival(true);
         self.details.home = None;
+        self.note_shared(self.version(), false);
         self.end_standby(context);
         if matches!(self.state, State::Streaming(_) | State::Moving(_)) {
             self.end_attempt(context);

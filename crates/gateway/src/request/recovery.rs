@@ -328,6 +328,7 @@ impl Request {
     /// ends no client's answer.
     pub(super) fn handle_detached(&mut self, context: &mut Context, decode: LinkId) {
         self.note(context, Milestone::Moved("detached"), decode);
+        self.note_shared(self.version(), self.state.stream().is_some());
         self.end_attempt(context);
         self.details.swaps.set_has_a_rival(true);
         self.details.home = None;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_protocol::AttemptId;
 use baton_protocol::table::Version;
 
+use super::Context;
 use crate::backups::{Backups, RECALL_WINDOW};
 
 /// How long the likely holders have to themselves. After that it is also quicker to generate a
@@ -39,17 +40,20 @@ enum Call {
 }
 
 impl Search {
-    pub(super) fn new(
-        now: Duration,
-        backups: &Backups,
-        owner: Arc<str>,
-        version: Option<Version>,
-    ) -> Self {
+    pub(super) fn new(context: &Context, owner: Arc<str>, version: Option<Version>) -> Self {
+        let (now, backups) = (context.awake, &*context.backups);
+        let mut holders = Vec::from_iter(backups.holders_of(&owner));
+        // The list of members may lack a holder that serves on, or have the owner's address in another zone by now.
+        for it in context.ids.gateways().filter(|_| version.is_some() && backups.zone().is_some()) {
+            if it.address != owner && holders.iter().all(|(known, _)| *known != it.address) {
+                holders.push((it.address.clone(), false));
+            }
+        }
         // The owner itself may only have been slow, and any log of a deterministic answer will do.
         let itself = (version.is_none() && !owner.is_empty()).then(|| (owner.clone(), false));
         let candidate =
             |(address, is_likely)| Candidate { address, is_likely, call: Call::DueAt(now) };
-        let candidates = backups.holders_of(&owner).chain(itself).map(candidate).collect();
+        let candidates = holders.into_iter().chain(itself).map(candidate).collect();
         Self { owner, version, began_at: now, candidates }
     }
 

@@ -22,8 +22,19 @@ pub(super) struct Swaps {
     pub(super) withheld: Option<Withheld>,
     /// No other gateway had gone on from its log by then.
     pub(super) sole_at: Duration,
+    /// Until a later version wins.
+    pub(super) shared: Option<Shared>,
     /// When it last asked a decode for its log.
     pub(super) detached_at: Duration,
+}
+
+/// Another gateway is known to have had the log, and so may have won a swap.
+#[derive(Clone, Copy)]
+pub(super) struct Shared {
+    /// That of the latest such version.
+    pub(super) count: u32,
+    /// It took the running stream, so that one's decode has what it went on with.
+    pub(super) is_adopted: bool,
 }
 
 /// A swap that is sent only once the new version has a backup.

@@ -15,6 +15,7 @@
 //! | [`made_up`] | which of its own IDs the table knows of |
 //! | [`answers`] | the cancels whose answers are yet to be written |
 //! | [`rivals`] | whether other gateways have another table |
+//! | [`roster`] | which gateways the table hears from, and which it misses |
 //! | [`waits`] | deadlines, and when to ask again |
 //!
 //! This file joins tables and keeps the lease. [`requests`] has what a gateway asks about an ID,
@@ -37,6 +38,7 @@ mod pauses;
 mod recent;
 mod requests;
 mod rivals;
+mod roster;
 mod session;
 mod turns;
 mod waits;
@@ -64,6 +66,7 @@ pub use self::output::{Action, CancelId, Error, Event, Hints, LeaseLoss, LookupI
 use self::pauses::Pauses;
 use self::recent::Recent;
 use self::rivals::Rivals;
+use self::roster::Roster;
 use self::session::Session;
 use self::turns::Turns;
 use self::waits::{WaitId, Waits};
@@ -109,6 +112,7 @@ pub struct Client {
     answers: Answers,
     lookups: Lookups,
     rivals: Rivals,
+    roster: Roster,
     clock: Clock,
     pauses: Pauses,
     ticked_at: Duration,
@@ -153,6 +157,7 @@ impl Client {
             answers: Answers::default(),
             lookups: Lookups::default(),
             rivals: Rivals::default(),
+            roster: Roster::default(),
             clock: Clock::default(),
             pauses: Pauses::default(),
             ticked_at: Duration::ZERO,
@@ -349,6 +354,7 @@ impl Client {
         let last = self.session.replace(Session::new(table));
         self.tables_joined += 1;
         self.lease.join_table();
+        self.roster.join_table(now);
         self.backlog = self.recent.keys().collect();
         self.holds.values_mut().for_each(|it| it.unbroken_since = now);
         let settled = self.holds.values_mut().filter(|it| it.ownership == Ownership::Settled);
@@ -444,6 +450,7 @@ impl Client {
 
     fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
         self.lease.handle_renewal(asked_at, &renewal);
+        self.roster.note(renewal.gateways.unwrap_or_default());
         renewal.grace.into_iter().for_each(|it| self.grace.extend(now, it));
         if let Some(table) = self.table() {
             self.rivals.note_own(now, table, renewal.time);
@@ -542,6 +549,16 @@ impl Client {
     /// Whether it has since been out of touch for so long that other gateways' IDs could come and go.
     pub fn has_been_away_since(&self, time: Duration) -> bool {
         self.returned_at > time + crate::MEMORY
+    }
+
+    /// The gateways that have lately renewed their leases, whether or not they are listed as members.
+    pub fn gateways(&self) -> impl Iterator<Item = &Lessee> {
+        self.roster.present()
+    }
+
+    /// Whether a table has since been lost with a gateway that has not come back.
+    pub fn has_lost_a_gateway_since(&self, time: Duration) -> bool {
+        self.roster.has_lost_any_since(time)
     }
 
     /// Whether a command that was sent now would be answered, as far as the last heartbeats show.

@@ -197,6 +197,29 @@ impl Client {
         Some(version)
     }
 
+    /// Tells the table which decode has that version's log, unless it knows. The log must have its ending: all
+    /// its copies then agree, so no new version is needed.
+    pub fn relocate(&mut self, now: Duration, key: RequestKey, version: Version, stream: &Stream) {
+        let owner = self
+            .holds
+            .get(&key)
+            .filter(|it| it.grant == Grant::Body)
+            .and_then(|it| it.owner.as_ref());
+        if let Some(owner) = owner.filter(|it| (it.version, it.stream) == (version, stream.id))
+            && owner.decode != stream.decode
+            && self.refusal(now).is_none()
+        {
+            let (decode, decode_address) = (stream.decode, stream.decode_address.clone());
+            let owner = Owner { decode, decode_address, ..owner.clone() };
+            self.holds.entry(key).and_modify(|it| it.owner = Some(owner.clone()));
+            self.submit(
+                now,
+                Command::SetOwner { key, expected: Some(version), owner },
+                Purpose::Nothing,
+            );
+        }
+    }
+
     /// The version for a swap that is to be sent later. None if the table has not granted the ID.
     pub fn reserve_version(
         &mut self,
@@ -359,9 +382,11 @@ impl Client {
         match result {
             Ok(_) if hold.body.is_none() => hold.grant = Grant::Upload,
             Ok(owner) => {
-                (hold.grant, hold.owner) = (Grant::Body, owner.clone());
+                // A duplicate that joins this hold may read the hold's own swap.
+                let is_own = |it: &Owner| hold.grant == Grant::Body && it.version.lease == self.id;
+                hold.has_begun |= owner.as_ref().is_some_and(|it| !is_own(it));
+                (hold.grant, hold.owner, hold.lane) = (Grant::Body, owner.clone(), Lane::Resumes);
                 hold.was_admitted |= owner.is_some();
-                (hold.has_begun, hold.lane) = (hold.has_begun || owner.is_some(), Lane::Resumes);
                 self.events.push(Event::Opened { key, owner });
             }
             Err(error @ Error::Conflict) if hold.grant != Grant::Body => {

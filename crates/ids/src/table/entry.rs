@@ -37,6 +37,12 @@ pub(super) const CONTESTS_FROM_RULES: u32 = 4;
 /// The first by which a sampled answer may be kept past its minute.
 pub(super) const GRACE_FROM_RULES: u32 = 4;
 
+/// The first by which a cancel bars its answer's later choices too.
+pub(super) const CHOICES_FROM_RULES: u32 = 4;
+
+/// The first by which a renewal lists the gateways.
+pub(super) const ROSTER_FROM_RULES: u32 = 4;
+
 /// Removes the fields that a replica with only those rules would not read.
 pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
     let mut owner = match command {

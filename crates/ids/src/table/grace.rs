@@ -28,16 +28,22 @@ impl Table {
         }
     }
 
-    /// A request with that ID was refused, and nobody knows its body.
+    /// A request has had that ID, and nobody knows its body.
     pub(super) fn keep_for_retry(&mut self, key: RequestKey, notices: &mut Vec<Notice>) {
+        if !self.has_a_sampled_answer(key) {
+            return;
+        }
         let now = self.times.now;
-        let Some(record) = self.records.get(now, key).filter(|it| it.is_sampled()) else { return };
-        let Some(begun) = record.begun() else { return };
-        let (id, gateway) =
-            (Id { tenant: record.tenant, key, made_up: None }, begun.owner.version.lease);
-        self.records.update(now, key, |it| it.keep_until(now + MEMORY));
-        let report = Report { owner: Some(begun.owner), ..Report::of(id) };
-        notices.push(Notice::Gateway(gateway, Reply::Retried(Box::new(report))));
+        for key in [key].into_iter().chain(self.later_choices(key)) {
+            let kept = self.records.update(now, key, |record| {
+                record.keep_until(now + MEMORY);
+                record.owner.clone().map(|it| (record.tenant, it))
+            });
+            let Some((tenant, owner)) = kept.flatten() else { continue };
+            let (id, gateway) = (Id { tenant, key, made_up: None }, owner.version.lease);
+            let report = Report { owner: Some(owner), ..Report::of(id) };
+            notices.push(Notice::Gateway(gateway, Reply::Retried(Box::new(report))));
+        }
     }
 
     pub(crate) fn has_a_sampled_answer(&self, key: RequestKey) -> bool {

@@ -241,6 +241,11 @@ impl Table {
                 let is_graced = was_admitted && self.has_a_sampled_answer(key);
                 let until = self.end_of_minute(late_by.filter(|_| counts));
                 let until = until.or(is_graced.then_some(self.times.now));
+                // A gateway that has failed to take the answer over may not reach its owner.
+                let owner = self.records.get(self.times.now, key).and_then(|it| it.version());
+                if is_graced && late_by.is_none() && owner.is_some_and(|it| it.lease != lease) {
+                    self.keep_for_retry(key, notices);
+                }
                 self.close(lease, key, until, was_admitted || has_begun);
             }
             Command::Announce(number) => self.lease(lease).announced.insert(number),
@@ -273,6 +278,9 @@ impl Table {
         let predecessors =
             others.filter(|(_, it)| it.lessee.seat == seat).map(|(id, _)| id).collect();
         let (restrictions, time) = (self.restrictions(), self.true_time(rules).map(|it| it.time));
+        let is_active = |it: &Lease| it.stage == Stage::Renewed && now < it.renewed_at + MEMORY;
+        let gateways = self.live_leases().filter(|(_, it)| is_active(it));
+        let gateways = gateways.map(|(id, it)| (id, it.lessee.clone()));
         let grace = self.records.grace.and_then(|it| it.span(now));
         Outcome::Renewed(Box::new(Renewal {
             lasts,
@@ -281,6 +289,7 @@ impl Table {
             restrictions,
             time,
             grace,
+            gateways: (rules >= entry::ROSTER_FROM_RULES).then(|| gateways.collect()),
         }))
     }
 
@@ -327,6 +336,9 @@ impl Table {
         Settings { rules, limits, .. }: Settings,
         notices: &mut Vec<Notice>,
     ) -> Outcome {
+        if body.is_none() {
+            self.keep_for_retry(id.key, notices);
+        }
         let now = self.times.now;
         let record = self.records.get(now, id.key);
         if record.is_some_and(|it| it.is_cancelled) {
@@ -457,6 +469,13 @@ impl Table {
             self.records.upsert(now, id, |record| record.cancel(until));
             self.index(id.key);
         }
+        // Or a retry that is told of the cancel would renew them. Their streams end with the first's.
+        if rules >= entry::CHOICES_FROM_RULES {
+            for key in self.later_choices(id.key) {
+                self.records.update(now, key, |record| record.cancel(until));
+                self.index(key);
+            }
+        }
         match () {
             () if self.tell_holders(id, self.true_time(rules), notices) => Outcome::Waiting,
             () if !has_room => Outcome::Full,
@@ -495,6 +514,14 @@ impl Table {
             self.tell_holders(id, self.true_time(rules), notices);
         }
         outcome
+    }
+
+    /// The keys of the other choices of that ID's answer, which have a record each.
+    fn later_choices(&self, key: RequestKey) -> Vec<RequestKey> {
+        let record = |key| self.records.get(self.times.now, key);
+        let Some(body) = record(key).and_then(|it| it.body) else { return Vec::new() };
+        let keys = (1..=u8::MAX).map(|choice| key.of_choice(body, choice));
+        keys.take_while(|&it| record(it).is_some()).collect()
     }
 
     /// Notes a record in the leases that hold it.

@@ -15,7 +15,7 @@ pub(super) struct Record {
     #[n(0)]
     pub(super) tenant: Tenant,
     #[n(1)]
-    body: Option<BodyDigest>,
+    pub(super) body: Option<BodyDigest>,
     #[n(2)]
     pub(super) owner: Option<Owner>,
     #[cbor(n(3), with = "holders")]
@@ -113,7 +113,7 @@ impl Record {
     }
 
     pub(super) fn keep_until(&mut self, time: Duration) {
-        let seconds = NonZeroU32::new(time.as_secs() as u32 + 1).filter(|_| self.is_sampled());
+        let seconds = NonZeroU32::new(time.as_secs() as u32).filter(|_| self.is_sampled());
         self.kept_until_s = self.kept_until_s.max(seconds);
     }
 

@@ -420,6 +420,27 @@ fn a_lost_zones_backup_waits_for_a_client_that_is_slow_to_notice() {
     fleet.rest(OTHERS[0], &start).answer();
 }
 
+#[test]
+fn a_new_gateway_finds_a_holder_that_has_left_the_list() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    OTHERS.into_iter().for_each(|it| fleet.unlist(it));
+    let start = fleet.read(client, 0);
+    [OWNER, DECODE].into_iter().for_each(|it| fleet.start(it));
+    fleet.run(4 * SECOND);
+    fleet.rest(OWNER, &start).answer();
+}
+
+#[test]
+fn a_backup_is_found_though_its_owners_address_is_back_in_its_holders_zone() {
+    for zone in ["b", "c"] {
+        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+        let start = fleet.read(client, 0);
+        fleet.kill_the_zone();
+        fleet.relist_in(OWNER, zone);
+        fleet.rest(OTHERS[0], &start).answer();
+    }
+}
+
 mod known_issues {
     use super::*;
 

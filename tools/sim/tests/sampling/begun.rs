@@ -246,32 +246,73 @@ fn an_answer_outlives_a_gateway_that_is_paused_past_its_lease() {
     fleet.rest("g1", &start).answer();
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "cannot be found")]
-    fn an_ended_answer_that_is_still_being_read_outlives_its_decode_and_then_its_gateway() {
+/// Neither gives way for its later choice, if the other does for its first.
+#[test]
+fn one_of_two_duplicates_has_all_its_choices() {
+    for (gateways, numbers) in
+        [["g0", "g1"], ["g1", "g0"]].into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 2])])
+    {
         let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &chat());
-        fleet.slow_reader = Some(client);
-        let (start, home) = (fleet.read(client, 10), fleet.busy_decode());
-        fleet.read_all(client).answer();
-        fleet.remove(home);
-        fleet.run(10 * SECOND);
-        fleet.kill("g0");
-        fleet.rest("g1", &start).answer();
+        let choices = numbers.map(|it: u8| Chat {
+            key: chat().key.of_choice(chat().body, it),
+            sampling: Sampling { choice: (it > 0).then_some(it), ..chat().sampling },
+            max_tokens: 500,
+            ..chat()
+        });
+        let requests = gateways.map(|gateway| {
+            fleet.run(SECOND / 5);
+            choices.each_ref().map(|it| fleet.ask(gateway, it))
+        });
+        let has_failed = |fleet: &Fleet, it: &[ClientId; 2]| {
+            it.iter().any(|it| matches!(fleet.clients[it].ending, Some(Err(_))))
+        };
+        let loser = (0..500).find_map(|_| {
+            fleet.run(STEP);
+            requests.iter().position(|it| has_failed(&fleet, it))
+        });
+        let loser = loser.expect("neither gave way");
+        requests[loser].into_iter().for_each(|it| _ = fleet.hang_up_after(it, 0));
+        requests[1 - loser].into_iter().for_each(|it| _ = fleet.read_all(it).answer());
     }
+}
 
-    #[test]
-    #[should_panic(expected = "neither gave way")]
-    fn a_later_choice_gives_way_to_a_duplicate_once_the_first_has_ended() {
-        let mut fleet = Fleet::new(&PAIR);
-        let sampling = Sampling { choice: Some(1), ..chat().sampling };
-        let choice = Chat { sampling, max_tokens: 500, ..chat() };
-        let first = fleet.ask("g0", &choice);
-        fleet.read(first, 10);
-        let clients = [first, fleet.ask("g1", &choice)].map(|it| fleet.read_all(it));
-        assert!(clients.iter().any(|it| it.ending != Some(Ok(()))), "neither gave way");
-    }
+#[test]
+fn an_ended_answer_that_is_still_being_read_outlives_its_decode_and_then_its_gateway() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.slow_reader = Some(client);
+    let (start, home) = (fleet.read(client, 10), fleet.busy_decode());
+    fleet.read_all(client).answer();
+    fleet.remove(home);
+    fleet.run(10 * SECOND);
+    fleet.kill("g0");
+    fleet.rest("g1", &start).answer();
+}
+
+#[test]
+fn a_later_choice_gives_way_to_a_duplicate_once_the_first_has_ended() {
+    let mut fleet = Fleet::new(&PAIR);
+    let sampling = Sampling { choice: Some(1), ..chat().sampling };
+    let choice = Chat { sampling, max_tokens: 500, ..chat() };
+    let first = fleet.ask("g0", &choice);
+    fleet.read(first, 10);
+    let clients = [first, fleet.ask("g1", &choice)].map(|it| fleet.read_all(it));
+    assert!(clients.iter().any(|it| it.ending != Some(Ok(()))), "neither gave way");
+}
+
+#[test]
+fn one_models_flood_does_not_drop_anothers_last_log() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1", "p2+b", "d2+b"]);
+    fleet.start_gateway("g0", 400_000);
+    fleet.run(3 * SECOND);
+    let answer = fleet.whole("g0", &chat()).answer();
+    let long = |id: usize| Chat { max_tokens: 1000, ..chat_of(&id.to_string(), HARMLESS) };
+    let others = Vec::from_iter((0..10).map(|it| fleet.ask("g0", &long(it))));
+    others.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
+    let flood = Vec::from_iter(
+        (10..300).map(|it| fleet.ask("g0", &Chat { model: "b".into(), ..long(it) })),
+    );
+    fleet.read_all(flood[0]).answer();
+    fleet.restart_decodes();
+    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }

@@ -46,20 +46,36 @@ fn a_choice_whose_sibling_was_refused_is_served_when_it_comes_again() {
     }
 }
 
+#[test]
+fn duplicates_with_choices_that_are_both_refused_leave_their_id_unknown() {
+    let mut fleet = Fleet::new(&NODES);
+    let choices = [(); 2].map(|()| fleet.ask("g0", &chat()));
+    fleet.read(choices[0], 3);
+    let (now, gateway) = (fleet.now, fleet.gateways.get_mut("g0").unwrap());
+    choices.into_iter().for_each(|it| gateway.handle_sibling_refused(now, it));
+    fleet.run(10 * STEP);
+    let other = fleet.whole("g1", &chat_of("id", TokenId(10)));
+    assert_eq!(other.ending, Some(Ok(())), "its ID stayed known");
+}
+
 mod known_issues {
     use super::*;
 
     /// Neither knows that the other is sent nothing.
     #[test]
     #[should_panic(expected = "its ID stayed known")]
-    fn duplicates_with_choices_that_are_both_refused_leave_their_id_unknown() {
+    fn duplicates_with_choices_that_two_gateways_refuse_leave_their_id_unknown() {
         let mut fleet = Fleet::new(&NODES);
-        let choices = [(); 2].map(|()| fleet.ask("g0", &chat()));
-        fleet.read(choices[0], 3);
-        let (now, gateway) = (fleet.now, fleet.gateways.get_mut("g0").unwrap());
-        choices.into_iter().for_each(|it| gateway.handle_sibling_refused(now, it));
+        let choices = ["g0", "g1"].map(|gateway| {
+            let choice = fleet.ask(gateway, &chat());
+            fleet.read(choice, 3);
+            (gateway, choice)
+        });
+        for (gateway, choice) in choices {
+            fleet.gateways.get_mut(gateway).unwrap().handle_sibling_refused(fleet.now, choice);
+        }
         fleet.run(10 * STEP);
-        let other = fleet.whole("g1", &chat_of("id", TokenId(10)));
+        let other = fleet.whole("g2", &chat_of("id", TokenId(10)));
         assert_eq!(other.ending, Some(Ok(())), "its ID stayed known");
     }
 }

@@ -10,7 +10,7 @@ use baton_gateway::{
 use baton_ids::testing::Group;
 use baton_protocol::table::{self, Command, LeaseId, Lessee, Order, Proposal};
 use baton_protocol::{
-    Call, CallerId, LOG_LIFETIME, Logprob, Member, Reply, Role, Seat, Tenant, TokenId,
+    Call, CallerId, LOG_LIFETIME, Logprob, Member, Reply, Role, Seat, ServedModel, Tenant, TokenId,
     TtftObjective, mix, peer,
 };
 use baton_runtime::Secret;
@@ -18,7 +18,7 @@ use baton_sim::rig::id_of;
 use baton_sim::vllm::{STEP, Vllm, logprobs_of};
 use baton_vllm::worker::{Action, Worker};
 
-/// A node's name, whose first letter is that of its role. A zone may follow an `@`.
+/// A node's name, whose first letter is that of its role. A zone may follow an `@`, or a model a `+`.
 pub type Name = &'static str;
 
 /// The ID table's name, by which its links can be severed or stalled too.
@@ -60,6 +60,8 @@ pub struct Fleet {
     pub is_refusing: bool,
     /// How many changes of owner the table has been asked for.
     pub swaps: usize,
+    /// The next swap stalls its gateway's link to the table.
+    pub stalls_at_a_swap: bool,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
 }
@@ -134,6 +136,7 @@ impl Fleet {
             write_delay: Duration::ZERO,
             is_refusing: false,
             swaps: 0,
+            stalls_at_a_swap: false,
             clients: BTreeMap::new(),
             serial: 0,
         };
@@ -165,7 +168,9 @@ impl Fleet {
 
     pub fn start_worker(&mut self, name: Name, vllm: Vllm) {
         self.kill(name);
-        let mut worker = Worker::new(member(name).role, None);
+        let Member { role, model, .. } = member(name);
+        let mut worker =
+            Worker::new(role, None).serving(ServedModel { name: model, ..Default::default() });
         worker.tick(self.now);
         worker.engine_found(vllm.engine());
         self.workers.insert(name, (worker, vllm));
@@ -220,6 +225,13 @@ impl Fleet {
     /// A worker's lease runs out, and it runs on.
     pub fn unlist(&mut self, name: Name) {
         self.members.retain(|it| &*it.name != name);
+        self.publish_members();
+    }
+
+    /// The list of members has it in that zone from now on.
+    pub fn relist_in(&mut self, name: Name, zone: &str) {
+        self.members.retain(|it| &*it.name != name);
+        self.members.push(Member { zone: Some(zone.into()), ..member(name) });
         self.publish_members();
     }
 
@@ -390,10 +402,7 @@ impl Fleet {
                 self.in_flight.extend(reply.map(|it| (caller, Message::FromPeer(it))));
             }
             (Message::ToTable(call), ..) => {
-                if let table::Call::Propose(_, Proposal::Batch(batch)) = &call {
-                    let is_a_swap = |it: &&Command| matches!(it, Command::SetOwner { .. });
-                    self.swaps += batch.commands.iter().filter(is_a_swap).count();
-                }
+                self.swaps += swaps_in(&call);
                 self.table.handle_call(now, caller, call);
             }
             (Message::Reply(reply), Line::Worker(link), Some(it)) => {
@@ -453,6 +462,9 @@ impl Fleet {
                 self.send(from, Line::Peer(link), Message::ToPeer(call))
             }
             gateway::Action::Table(Send(_, call)) => {
+                if swaps_in(&call) > 0 && std::mem::take(&mut self.stalls_at_a_swap) {
+                    self.stalled.insert((from, TABLE));
+                }
                 self.send(from, Line::Table, Message::ToTable(call))
             }
             gateway::Action::CancelDone(id, answer) => {
@@ -599,6 +611,11 @@ impl Client {
     }
 }
 
+fn swaps_in(call: &table::Call) -> usize {
+    let table::Call::Propose(_, Proposal::Batch(batch)) = call else { return 0 };
+    batch.commands.iter().filter(|it| matches!(it, Command::SetOwner { .. })).count()
+}
+
 fn member(name: &str) -> Member {
     let role = match name.as_bytes()[0] {
         b'g' => Role::Gateway,
@@ -606,5 +623,6 @@ fn member(name: &str) -> Member {
         _ => Role::Decode,
     };
     let zone = name.split_once('@').map(|(_, zone)| zone.into());
-    Member { zone, ..Member::new(name, role, name) }
+    let model = name.split_once('+').map(|(_, model)| model.into());
+    Member { zone, model, ..Member::new(name, role, name) }
 }

@@ -110,3 +110,49 @@ fn retries_that_time_out_keep_their_answer() {
         assert_is_kept(&mut fleet, &start);
     }
 }
+
+#[test]
+fn retries_that_end_before_they_are_parsed_keep_every_choice() {
+    let mut fleet = Fleet::new(&PAIR);
+    let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+    for _ in 0..4 {
+        fleet.ask_in_vain("g1", &chat());
+        fleet.run(30 * SECOND);
+    }
+    fleet.restart_decodes();
+    choices.iter().for_each(|it| assert_is_kept(&mut fleet, it));
+}
+
+#[test]
+fn a_retry_of_a_cancelled_answer_keeps_none_of_its_choices() {
+    let mut fleet = Fleet::new(&PAIR);
+    let [_, second] = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+    fleet.cancel("g0", &chat());
+    fleet.run(40 * SECOND);
+    let retry = fleet.ask("g1", &second.chat);
+    fleet.run(STEP);
+    fleet.hang_up_after(retry, 0);
+    fleet.run(35 * SECOND);
+    let again = fleet.whole("g1", &second.chat).answer();
+    assert!(!again.starts_with(&second.tokens), "it is the cancelled answer's");
+}
+
+#[test]
+fn retries_at_a_gateway_that_reaches_only_the_table_keep_their_answer() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.restart_decodes();
+    fleet.spared.push(("g1", TABLE));
+    fleet.cut_off("g1");
+    for _ in 0..8 {
+        fleet.run(10 * SECOND);
+        fleet.rest("g1", &start).assert_failed_with(MISSING);
+    }
+    fleet.heal();
+    fleet.run(5 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
+fn second_choice() -> Chat {
+    Chat { key: chat().key.of_choice(chat().body, 1), ..chat() }
+}

@@ -139,28 +139,103 @@ fn a_late_resume_does_not_go_on_from_a_first_stream_that_was_abandoned() {
     assert!(answer.starts_with(&fleet.rest("g1", &start).tokens), "it got another ending");
 }
 
+#[test]
+fn a_stream_does_not_go_on_once_its_rival_has_died_with_the_table() {
+    for is_paused in [false, true] {
+        forget_a_takeover(is_paused, |fleet| fleet.kill("g1"));
+        forget_a_takeover(is_paused, |fleet| fleet.start("g1"));
+    }
+}
+
+#[test]
+fn a_stream_gets_the_ending_of_a_rival_that_has_died_with_the_table() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    let start = fleet.read(client, 10);
+    fleet.sever("g0", TABLE);
+    let answer = fleet.rest("g1", &start).answer();
+    fleet.kill("g1");
+    fleet.lose_the_table();
+    fleet.heal();
+    assert_eq!(fleet.read_all(client).answer(), answer);
+}
+
+#[test]
+fn a_stream_does_not_go_on_once_a_rival_with_a_stream_of_its_own_has_died_with_the_table() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+    let start = fleet.read(client, 10);
+    fleet.sever("g0", TABLE);
+    fleet.sever("g1", fleet.busy_decode());
+    let answer = fleet.rest("g1", &start).answer();
+    fleet.kill("g1");
+    fleet.lose_the_table();
+    fleet.heal();
+    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+}
+
+#[test]
+fn a_stream_goes_on_if_its_rival_never_won_and_has_reached_the_new_table() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.stalled.insert(("g1", fleet.busy_decode()));
+    let duplicate = fleet.ask("g1", &chat());
+    fleet.run(3 * STEP);
+    fleet.stalled = [("g0", TABLE), ("g1", TABLE)].into();
+    fleet.read_all(duplicate).assert_failed_with("table");
+    fleet.lose_the_table();
+    fleet.heal();
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_stream_with_no_rival_outlives_the_table_its_decode_and_another_gateway_together() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    ["g1", fleet.busy_decode()].into_iter().for_each(|it| fleet.kill(it));
+    fleet.lose_the_table();
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_stream_outlives_a_pause_of_its_decode_just_as_the_table_goes() {
+    for tenths in 0..10 {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+        fleet.read(client, 10);
+        fleet.stalled.insert((fleet.busy_decode(), "g0"));
+        fleet.run(SECOND * tenths / 10);
+        fleet.stalled.insert(("g0", TABLE));
+        fleet.run(SECOND);
+        fleet.stalled.retain(|&(_, to)| to == TABLE);
+        fleet.read_all(client).answer();
+    }
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "so this answer cannot go on")]
-    fn a_stream_outlives_a_pause_of_its_decode_just_as_the_table_goes() {
-        for tenths in 0..10 {
-            let mut fleet = Fleet::new(&PAIR);
-            let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
-            fleet.read(client, 10);
-            fleet.stalled.insert((fleet.busy_decode(), "g0"));
-            fleet.run(SECOND * tenths / 10);
-            fleet.stalled.insert(("g0", TABLE));
-            fleet.run(SECOND);
-            fleet.stalled.retain(|&(_, to)| to == TABLE);
-            fleet.read_all(client).answer();
-        }
+    fn a_stream_outlives_a_table_that_goes_during_its_swap() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+        fleet.read(client, 10);
+        fleet.stalls_at_a_swap = true;
+        fleet.stalled.insert((fleet.busy_decode(), "g0"));
+        fleet.run(2 * SECOND);
+        fleet.stalled.retain(|&(_, to)| to == TABLE);
+        fleet.read_all(client).answer();
     }
 
     #[test]
     #[should_panic(expected = "it had two endings")]
-    fn a_stream_does_not_go_on_once_its_rival_has_died_with_the_table() {
-        forget_a_takeover(false, |fleet| fleet.kill("g1"));
+    fn a_stream_does_not_go_on_once_its_rival_has_died_with_the_table_and_the_decode() {
+        forget_a_takeover(true, |fleet| {
+            fleet.kill("g1");
+            fleet.restart_decodes();
+        });
     }
 }

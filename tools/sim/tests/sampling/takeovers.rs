@@ -549,7 +549,7 @@ fn a_deadline_is_heard_while_tokens_are_held() {
     let (asked_at, timeout) = (fleet.now, 3 * SECOND);
     let client = fleet.ask("g0", &Chat { timeout: Some(timeout), max_tokens: 2000, ..chat() });
     let start = fleet.read(client, 10);
-    fleet.stalled.insert(("g0", TABLE));
+    fleet.stalls_at_a_swap = true;
     ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
     ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
     fleet.run(2 * SECOND);
@@ -564,7 +564,7 @@ fn a_cancel_is_heard_while_tokens_are_held() {
     for gateway in ["g0", "g1"] {
         let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
         let start = fleet.read(client, 0);
-        fleet.stalled.insert(("g0", TABLE));
+        fleet.stalls_at_a_swap = true;
         ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
         ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
         fleet.run(2 * SECOND);

@@ -1,0 +1,37 @@
+//! The gateways that the table hears from, and those of a lost table that have not restored what they knew.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::table::{LeaseId, Lessee};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Roster {
+    /// As the last renewal listed them.
+    present: Vec<(LeaseId, Lessee)>,
+    /// Each with when this gateway joined the table that lacked it.
+    missing: BTreeMap<LeaseId, Duration>,
+    /// The latest such time of those that are waited for no more.
+    lost_at: Duration,
+}
+
+impl Roster {
+    pub(super) fn join_table(&mut self, now: Duration) {
+        let lost = self.missing.extract_if(.., |_, since| now > *since + crate::MEMORY);
+        self.lost_at = lost.map(|(_, since)| since).fold(self.lost_at, Duration::max);
+        self.missing.extend(self.present.drain(..).map(|(it, _)| (it, now)));
+    }
+
+    pub(super) fn note(&mut self, present: Vec<(LeaseId, Lessee)>) {
+        present.iter().for_each(|(it, _)| _ = self.missing.remove(it));
+        self.present = present;
+    }
+
+    pub(super) fn present(&self) -> impl Iterator<Item = &Lessee> {
+        self.present.iter().map(|(_, lessee)| lessee)
+    }
+
+    pub(super) fn has_lost_any_since(&self, time: Duration) -> bool {
+        self.missing.values().chain([&self.lost_at]).any(|&since| since > time)
+    }
+}
