@@ -293,6 +293,10 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [One worker's settings became its model's](one-workers-settings-became-its-models.md)
 - [A mistyped model's name stayed](a-mistyped-models-name-stayed.md)
 - [A gateway with `--ids` reversed](a-gateway-with-its-list-reversed.md)
+- [An upgrade step that came too late](an-upgrade-step-that-came-too-late.md)
+- [`baton status` missed a node that etcd had lost](status-missed-a-node-that-etcd-had-lost.md)
+- [A gateway with another secret was retired](a-gateway-with-another-secret-was-retired.md)
+- [Nodes that needed a name server](nodes-that-needed-a-name-server.md)
 - [A chaos test that missed its aim](a-chaos-test-that-missed-its-aim.md)
 - [A dead gateway's count was forgotten](a-dead-gateways-count-was-forgotten.md)
 - [A drafted tag kept a turn from ending](a-drafted-tag-kept-a-turn-from-ending.md)

@@ -34,12 +34,13 @@ pub struct Args {
 
 /// Fails if there is any trouble.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut has_no_gateway = false;
+    let (mut is_from_etcd, mut has_no_gateway) = (false, false);
     let contacts: Vec<Contact> = if !args.admin.is_empty() {
         let contact = |admin: String| Contact { name: None, role: None, zone: None, admin };
         args.admin.into_iter().map(contact).collect()
     } else if let (None, Some(etcd)) = (&args.state_dir, args.etcd.checked()?) {
         let records = listed_in(etcd)?;
+        is_from_etcd = true;
         has_no_gateway = records.iter().all(|it| it.member.role != Role::Gateway);
         let contact = |Record { member, admin, .. }| Contact {
             name: Some(member.name.to_string()),
@@ -55,6 +56,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let mut status = FleetStatus::take(&contacts);
     status.troubles.extend(has_no_gateway.then(|| "the fleet has no gateway".into()));
+    status.troubles.extend(status.unasked.iter().filter(|_| is_from_etcd).map(|name| {
+        format!("{name} runs, and etcd does not list it: unless it is draining, it cannot use etcd")
+    }));
     let text = if args.json { serde_json::to_string(&status)? } else { status.to_string() };
     // Whoever is reading may have seen enough.
     _ = writeln!(io::stdout(), "{text}");

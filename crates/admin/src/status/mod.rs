@@ -5,7 +5,8 @@ mod models;
 mod print;
 mod table;
 
-use std::{cmp::Reverse, collections::BTreeMap, fmt, thread};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, fmt, thread};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -35,6 +36,9 @@ pub struct FleetStatus {
     pub troubles: Vec<String>,
     /// The oldest first.
     pub quarantine: Vec<Ticket>,
+    /// The nodes that were not asked, though others are in touch with them.
+    #[serde(skip)]
+    pub unasked: BTreeSet<String>,
 }
 
 /// One node. If it is down, it has no figures.
@@ -247,7 +251,11 @@ impl FleetStatus {
         // With one model, the gateways' own health says as much.
         troubles
             .extend(models.iter().filter(|_| models.len() > 1).filter_map(ModelStatus::trouble));
-        Self { troubles, nodes, models, table, quarantine }
+        opinions.retain(|_, opinions| opinions.iter().any(|it| it.state == "up"));
+        let mut unasked = BTreeSet::from_iter(opinions.into_keys());
+        unasked.extend(table.iter().flat_map(TableStatus::running_gateways));
+        nodes.iter().for_each(|node| _ = unasked.remove(&node.name));
+        Self { troubles, nodes, models, table, quarantine, unasked }
     }
 
     /// How many nodes are ready.

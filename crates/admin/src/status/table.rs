@@ -47,6 +47,10 @@ impl TableStatus {
         self.refuses_ids_for_ms > 0 || self.confirms_no_cancel_for_ms > 0
     }
 
+    pub(super) fn running_gateways(&self) -> impl Iterator<Item = String> {
+        self.leases.iter().filter(|it| it.silent_ms < SILENT_AFTER_MS).map(|it| it.name.clone())
+    }
+
     pub(super) fn troubles(&self) -> Vec<String> {
         if self.leader.is_none() {
             return vec![NO_LEADER.into()];

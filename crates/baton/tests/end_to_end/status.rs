@@ -8,8 +8,8 @@ use std::{fs, thread};
 use baton_lab::fleet::{NicFault, NicFaultKind, Role, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, gateway, heal, inject, output, own_loopback, start,
-    wait_for, wait_for_delayed_writes, wait_until,
+    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, Table, gateway, heal, inject, output, own_loopback,
+    start, wait_for, wait_for_delayed_writes, wait_until,
 };
 
 /// Runs it until it says `phrase`, and returns whether it then succeeded.
@@ -226,4 +226,13 @@ fn a_lost_etcd_is_a_trouble_until_it_is_back() {
     assert!(!wait_to_be_told(&[&gateway.admin], "etcd cannot be used"));
     etcd.start();
     wait_until("the trouble to end", || gateway.metrics().unwrap().get("baton_troubles") == 0.0);
+}
+
+#[test]
+fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble() {
+    let [etcd] = Etcd::cluster();
+    let table = Table::start(&etcd.flags());
+    let lost = format!("gateway --name lost --etcd http://{}:1 {}", own_loopback(), table.flag());
+    let _gateway = Lone::start(&lost);
+    assert!(!wait_to_be_told(&["--etcd", &etcd.url()], "lost runs, and etcd does not list it"));
 }

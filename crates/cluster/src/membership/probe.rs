@@ -1,5 +1,6 @@
 //! Whether a node's process still runs, as far as a dial of its address can tell.
 
+use std::io;
 use std::time::Duration;
 
 use baton_runtime::{Purpose, Secret, net};
@@ -13,7 +14,9 @@ pub enum Presence {
     Answers,
     /// Connections are accepted and never answered, as a paused process's are.
     Paused,
-    /// Nothing accepts a connection, which a firewall can cause too. Or another program does.
+    /// Something answers and fails the handshake, as the node would with another secret or release.
+    Stranger,
+    /// Nothing takes a connection, which a firewall can cause too.
     Absent,
 }
 
@@ -23,6 +26,25 @@ pub async fn probe(address: &str, secret: &Secret, purpose: Purpose) -> Presence
     match tokio::join!(timeout(PROBE_TIMEOUT, dial), timeout(PROBE_TIMEOUT, connect)) {
         (Ok(Ok(_)), _) => Presence::Answers,
         (Err(_), Ok(Ok(_))) => Presence::Paused,
+        (Ok(Err(error)), _) if error.kind() == io::ErrorKind::InvalidData => Presence::Stranger,
         _ => Presence::Absent,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_with_another_secret_is_not_taken_for_absent() {
+        let listener = net::listen("--listen", ([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, purpose) = (listener.local_addr().unwrap().to_string(), Purpose::Calls(1));
+        tokio::spawn(net::serve(listener, Secret::new("the secret of last year"), purpose, |_| {
+            pending()
+        }));
+        let presence = probe(&address, &Secret::new("the secret of this year"), purpose).await;
+        assert!(matches!(presence, Presence::Stranger | Presence::Paused), "{presence:?}");
     }
 }
