@@ -25,4 +25,4 @@ Nor is the line's shift a share of the workers, as a review proposed. After a lo
 **The cost.** A version of two workers keeps one for each stage, whatever its load. While weights roll out, a prefill node may write to all of its zone's decode nodes of its version, and not only a column's.
 [Goodput](../goodput-after-the-fixes-to-roles.md) has the figures for fleets of one version.
 
-**The tests.** `a_burst_leaves_no_version_without_a_stage` in the simulator, and the four in `router/groups_tests.rs`.
+**The tests.** `a_burst_leaves_no_version_without_a_stage` in the simulator, and the first four in `router/groups_tests.rs`.

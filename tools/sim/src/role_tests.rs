@@ -101,19 +101,20 @@ fn the_last_worker_goes_on_with_every_stream_and_serves_new_requests() {
     }
 }
 
+/// Its pool is so small that it refuses prompts after it has granted their tickets.
 #[test]
 fn the_last_worker_fences_the_pages_that_it_sends_itself() {
     for fence in [FenceKind::Revoke, FenceKind::Drain] {
-        let mut scenario = elastic(1, 1, 100);
+        let mut scenario = elastic(1, 1, 16);
         scenario.setup.fence = fence;
-        for after_ms in 0..60 {
-            let at_ms = 2000 + 100 * after_ms;
-            scenario = scenario.asking(at_ms..at_ms + 2, Some(after_ms));
+        for round in 0..60 {
+            let at_ms = 2000 + 100 * round;
+            scenario = scenario.asking(at_ms..at_ms + 3, Some(round % 12));
         }
         let decode = scenario.setup.with_role(Role::Decode).next().unwrap();
         let report = scenario.with(500..20_000, Harm::Kill(decode)).run(false);
         assert_eq!(report.problems.first(), None);
-        assert!(report.hits.tickets_quarantined > 0 && report.hits.pages_sent > 0);
+        assert!(report.hits.tickets_quarantined > 30, "{}", report.hits);
     }
 }
 

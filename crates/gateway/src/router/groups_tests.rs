@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::{Load, Member, NodeId, Reply, Role, TtftObjective, WorkerInfo};
+use baton_protocol::{
+    BatchLoad, Load, Member, NodeId, Refusal, Reply, Role, TtftObjective, WorkerInfo,
+};
 
 use super::Router;
+use super::choice::WorkerLink;
 use super::tests::{demand_of, welcome};
 use crate::Action;
 
@@ -96,4 +99,36 @@ fn a_group_that_is_full_gets_no_stream_while_another_has_room() {
         _ => info.capabilities.is_elastic = false,
     });
     assert_eq!(decodes_chosen(&router), ["d0".to_string()].into());
+}
+
+/// A batch prompt's pages are reported as free, but cannot be taken back before its first token.
+#[test]
+fn another_worker_decodes_when_one_that_is_full_of_batch_work_refuses_interactive_streams() {
+    let mut router = fleet(2, 1, |name, _, load| match name {
+        "d0" => {
+            load.decode_share = 0.4;
+            load.batch = Some(BatchLoad { streams: 1, decode_share: 0.7, ..Default::default() });
+        }
+        _ => load.queue_time = Duration::from_millis(400),
+    });
+    let demand = demand_of(0);
+    let decode = router.route(NOW, &demand).unwrap().decode;
+    assert_eq!(router.count_doing(Role::Decode), 1);
+    router.refused(NOW, decode, Role::Decode, Refusal::NoRoomYet, &demand);
+    router.tick(NOW + Duration::from_millis(100));
+    assert_eq!(router.count_doing(Role::Decode), 2);
+}
+
+#[test]
+fn streams_are_not_packed_onto_a_worker_that_has_a_long_prompt() {
+    for (busy, idle) in [("d0", "d1"), ("d1", "d0")] {
+        let mut router = fleet(1, 2, |name, _, load| {
+            load.queue_time = Duration::from_secs(if name == idle { 0 } else { 30 });
+        });
+        let link = router.links.iter().find(|it| *it.member.name == *busy).unwrap().id;
+        router.refused(NOW, link, Role::Decode, Refusal::Busy, &demand_of(0));
+        router.tick(NOW + Duration::from_millis(100));
+        let decoding = router.links.iter().filter(|it| it.stage() == Role::Decode);
+        assert_eq!(Vec::from_iter(decoding.map(|it| &*it.member.name)), [idle]);
+    }
 }

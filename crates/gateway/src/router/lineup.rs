@@ -29,12 +29,13 @@ impl<'a> Lineup<'a> {
             grid.own_prefills.iter().filter_map(&member).partition(|it| it.is_elastic());
         let columns = grid.columns.iter().map(|column| column.iter().filter_map(&member));
         let unstaffed = columns.filter(|column| column.clone().all(Link::is_elastic));
-        let firsts = Vec::from_iter(unstaffed.filter_map(|mut column| column.next()));
+        let firsts = unstaffed.filter_map(|column| column.min_by_key(|it| it.node.is_held_up));
+        let (firsts, fixed_decodes) = (Vec::from_iter(firsts), order.len());
         order.extend(&firsts);
         let always_decoding = order.len();
         order.extend(decodes.into_iter().filter(|it| firsts.iter().all(|first| first.id != it.id)));
         order.extend(prefills);
-        order[always_decoding..].sort_by_key(|it| it.node.is_held_up);
+        order[fixed_decodes..].sort_by_key(|it| it.node.is_held_up);
         order.extend(fixed_prefills);
         Self { order, always_decoding }
     }
@@ -55,8 +56,8 @@ impl<'a> Lineup<'a> {
             started_as_decode: started_as(Role::Decode).count(),
             fixed_decodes: fixed(Role::Decode),
             fixed_prefills: fixed(Role::Prefill),
-            prefill_load: loads.clone().map(|load| load.reported.prefill_share).sum(),
-            decode_load: loads.map(|load| load.decode_demand(now)).sum(),
+            prefill_load: loads.map(|load| load.reported.prefill_share).sum(),
+            decode_load: self.order.iter().map(|it| it.node.decode_demand(now, class)).sum(),
             queue_time: median(prefilling.clone().map(|load| load.pass_time(now, 0))),
             prefill_share: median_f32(prefilling.map(|load| load.reported.prefill_share)),
         }
