@@ -324,6 +324,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [With no table, a stream failed because its decode paused or filled](a-stream-that-left-home-with-no-table.md)
 - [A stuck disk stopped `baton up` from restarting nodes](a-stuck-disk-stopped-restarts.md)
 - [A swap that won against nobody](a-swap-that-won-against-nobody.md)
+- [A backup under an old version](a-backup-under-an-old-version.md)
 - [A holder that nobody asked](a-holder-that-nobody-asked.md)
 - [A cancel that missed later choices](a-cancel-that-missed-later-choices.md)
 - [Retries that gave up first](retries-that-gave-up-first.md)

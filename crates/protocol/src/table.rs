@@ -334,7 +334,7 @@ pub enum Command {
     #[n(5)]
     Announce(#[n(0)] u64),
     /// Extends the lease, and announces every made-up ID below that number. It names the cancels
-    /// whose answers have been written, or never will be. Then the sampled answers whose IDs refused requests have had.
+    /// whose answers have been written, or never will be. Then the sampled answers that its clients may still want.
     #[n(6)]
     Renew(#[n(0)] u64, #[n(1)] Option<Vec<u64>>, #[n(2)] Option<Vec<RequestKey>>),
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.

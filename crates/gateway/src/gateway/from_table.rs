@@ -68,6 +68,7 @@ impl Gateway {
                 });
             }
             Event::Retried { key, owner } => {
+                self.follow_owner(key, &owner);
                 self.keep_cached(now, key);
                 self.update_key(now, key, |it, context| {
                     it.note_owner(Some(&owner));

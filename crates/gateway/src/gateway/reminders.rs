@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_protocol::table::Owner;
 use baton_protocol::{AttemptId, Call, Park, Priority, RequestKey};
 
 use super::Gateway;
@@ -56,7 +57,25 @@ impl Gateway {
                 (link.node, router.address(link));
             self.clients.note_stream(key, model, &cached.stream);
         }
-        self.ids.relocate(now, key, cached.version, &cached.stream);
+        if cached.is_sampled {
+            self.ids.relocate(now, key, cached.version, &cached.stream);
+            self.ids.want(key);
+        }
+    }
+
+    /// A duplicate may have become the owner. A log with its ending stands for that version too, and is sought under it.
+    pub(super) fn follow_owner(&mut self, key: RequestKey, owner: &Owner) {
+        if let Some(cached) = self.retry_cache.get_mut(key)
+            && cached.log.finish.is_some()
+            && cached.base.is_none()
+            && cached.version.count < owner.version.count
+            && cached.stream.first() == owner.began_on.unwrap_or(owner.stream)
+            && self.clients.finished_with(key).any(|it| !self.clients.is_early(it))
+        {
+            cached.version = owner.version;
+            cached.backup = self.backups.knows_another_zone().then(|| Box::new(owner.version));
+            self.ids.follow(key, owner);
+        }
     }
 
     /// Tells the decodes of its cached answers that they are about to have the last copies.

@@ -102,7 +102,7 @@ pub struct Client {
     serials: u64,
     recent: Recent,
     grace: Grace,
-    /// The sampled answers whose IDs refused requests have had, for the next renewal.
+    /// The sampled answers that clients may still want, for the next renewal.
     retried: BTreeSet<RequestKey>,
     /// IDs that the table must be told of, once there is room among the commands.
     backlog: VecDeque<RequestKey>,
@@ -208,8 +208,7 @@ impl Client {
             Reply::Retried(report) => self.handle_retried(now, *report),
             Reply::Wanted(number) => self.announce(now, number),
             Reply::LookedUp(answers, as_of, begun, sampled) => {
-                let room = RETRIED_PER_RENEWAL_MAX - self.retried.len();
-                self.retried.extend(sampled.into_iter().flatten().take(room));
+                sampled.into_iter().flatten().for_each(|key| self.want(key));
                 self.handle_lookups(now, answers, as_of, begun)
             }
             Reply::Ordered(..) | Reply::Status(_) | Reply::Forecast { .. } => {}
@@ -429,6 +428,13 @@ impl Client {
 
 /// The lease.
 impl Client {
+    /// A client may still want that sampled answer. [`Event::Retried`] follows as a rule, with its owner.
+    pub fn want(&mut self, key: RequestKey) {
+        if self.retried.len() < RETRIED_PER_RENEWAL_MAX {
+            self.retried.insert(key);
+        }
+    }
+
     fn keep_lease(&mut self, now: Duration) {
         let has_restored = self.lease.restrictions.is_some() || self.backlog.is_empty();
         if self.answers.has_reports() {

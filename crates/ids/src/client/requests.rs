@@ -197,6 +197,11 @@ impl Client {
         Some(version)
     }
 
+    /// Notes a later owner of an answer that has ended here, for a new table.
+    pub fn follow(&mut self, key: RequestKey, owner: &Owner) {
+        self.holds.entry(key).and_modify(|it| it.owner = Some(owner.clone()));
+    }
+
     /// Tells the table which decode has that version's log, unless it knows. The log must have its ending: all
     /// its copies then agree, so no new version is needed.
     pub fn relocate(&mut self, now: Duration, key: RequestKey, version: Version, stream: &Stream) {

@@ -1,9 +1,10 @@
 //! When the table keeps a sampled answer past its minute: see [`crate::grace`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
-use baton_protocol::table::{Id, Reply, Report};
+use baton_protocol::table::{Id, LeaseId, Reply, Report};
 
 use super::entry::{GRACE_FROM_RULES, Settings};
 use super::{Notice, Table};
@@ -28,8 +29,13 @@ impl Table {
         }
     }
 
-    /// A request has had that ID, and nobody knows its body.
-    pub(super) fn keep_for_retry(&mut self, key: RequestKey, notices: &mut Vec<Notice>) {
+    /// A client of that gateway may want the ID's answer. Tells it and the owner, which may have the last logs.
+    pub(super) fn keep_for_retry(
+        &mut self,
+        lease: LeaseId,
+        key: RequestKey,
+        notices: &mut Vec<Notice>,
+    ) {
         if !self.has_a_sampled_answer(key) {
             return;
         }
@@ -40,9 +46,11 @@ impl Table {
                 record.owner.clone().map(|it| (record.tenant, it))
             });
             let Some((tenant, owner)) = kept.flatten() else { continue };
-            let (id, gateway) = (Id { tenant, key, made_up: None }, owner.version.lease);
+            let (id, told) =
+                (Id { tenant, key, made_up: None }, BTreeSet::from([lease, owner.version.lease]));
             let report = Report { owner: Some(owner), ..Report::of(id) };
-            notices.push(Notice::Gateway(gateway, Reply::Retried(Box::new(report))));
+            let reply = Reply::Retried(Box::new(report));
+            notices.extend(told.into_iter().map(|it| Notice::Gateway(it, reply.clone())));
         }
     }
 

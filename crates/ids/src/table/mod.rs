@@ -228,7 +228,10 @@ impl Table {
             }
             Command::Report(report) => return self.report(lease, *report, settings, notices),
             Command::Renew(announced_below, answered, retried) => {
-                retried.into_iter().flatten().for_each(|it| self.keep_for_retry(it, notices));
+                retried
+                    .into_iter()
+                    .flatten()
+                    .for_each(|it| self.keep_for_retry(lease, it, notices));
                 answered.into_iter().flatten().for_each(|it| self.end_answer(lease, it));
                 return self.renew(lease, announced_below, settings.rules);
             }
@@ -244,7 +247,7 @@ impl Table {
                 // A gateway that has failed to take the answer over may not reach its owner.
                 let owner = self.records.get(self.times.now, key).and_then(|it| it.version());
                 if is_graced && late_by.is_none() && owner.is_some_and(|it| it.lease != lease) {
-                    self.keep_for_retry(key, notices);
+                    self.keep_for_retry(lease, key, notices);
                 }
                 self.close(lease, key, until, was_admitted || has_begun);
             }
@@ -337,7 +340,7 @@ impl Table {
         notices: &mut Vec<Notice>,
     ) -> Outcome {
         if body.is_none() {
-            self.keep_for_retry(id.key, notices);
+            self.keep_for_retry(lease, id.key, notices);
         }
         let now = self.times.now;
         let record = self.records.get(now, id.key);

@@ -245,3 +245,35 @@ impl<P: PageList> ParkedStream<P> {
             + size_of_val(Logprobs::of(&log.logprobs))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::{AttemptId, Tenant};
+
+    use super::*;
+
+    #[test]
+    fn a_log_that_has_only_grace_left_makes_room_before_any_tenants_newer_ones() {
+        let (mut parked, later) = (Parked::<()>::default(), 2 * LOG_LIFETIME);
+        parked.allow_grace();
+        for (id, tenant, now) in [(1, 1, Duration::ZERO), (2, 2, later), (3, 2, later)] {
+            parked.expire(now);
+            assert_eq!(parked.len() as u64, id - 1);
+            let mut log = ParkedLog::default().earlier;
+            log.0 = vec![0; LOG_BYTES_MAX / 3];
+            let (tenant, key) = (Tenant([tenant; 16]), RequestKey([0; 16]));
+            let park = Park {
+                attempt: AttemptId(id),
+                stream: StreamId(id),
+                tenant,
+                key,
+                log,
+                finish: None,
+            };
+            parked.take_in(now, CallerId(0), park);
+        }
+        assert_eq!(Vec::from_iter(parked.newest_first().map(|it| it.id.0)), [3, 2]);
+        parked.expire(parked.expires_at().unwrap());
+        assert!(parked.is_empty());
+    }
+}

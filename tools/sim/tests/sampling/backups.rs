@@ -441,6 +441,22 @@ fn a_backup_is_found_though_its_owners_address_is_back_in_its_holders_zone() {
     }
 }
 
+#[test]
+fn an_answer_that_is_still_being_read_keeps_its_backup_after_a_duplicate() {
+    for is_restarted in [false, true] {
+        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+        fleet.slow_reader = Some(client);
+        let (start, whole) = (fleet.read(client, 0), fleet.read_all(client).answer());
+        fleet.whole(OTHERS[0], &start.chat).answer();
+        if is_restarted {
+            fleet.start(OTHERS[0]);
+        }
+        fleet.run(150 * SECOND);
+        fleet.kill_the_zone();
+        assert_eq!(fleet.rest(OTHERS[1], &start).answer(), whole);
+    }
+}
+
 mod known_issues {
     use super::*;
 

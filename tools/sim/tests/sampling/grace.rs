@@ -156,3 +156,20 @@ fn retries_at_a_gateway_that_reaches_only_the_table_keep_their_answer() {
 fn second_choice() -> Chat {
     Chat { key: chat().key.of_choice(chat().body, 1), ..chat() }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "cannot be")]
+    fn an_answer_outlives_a_gateway_that_is_paused_past_its_grace() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        fleet.read(client, 10);
+        let paused = fleet.gateways.remove_entry("g0");
+        fleet.run(2 * baton_protocol::GRACE_MAX);
+        fleet.gateways.extend(paused);
+        let start = fleet.read_all(client);
+        fleet.rest("g1", &start).answer();
+    }
+}
