@@ -16,6 +16,8 @@ Every drain would have cut the running answers of OpenAI's Python client over HT
 `User-Agent` would not do, since a proxy passes it on. [That was not enough](a-goaway-fails-httpxs-finished-answers.md).
 
 **Still open.** While one of its own answers runs there, httpx's new requests are refused. HTTP/2 has no other way to move it: it ignores a limit of zero streams, and keeps its connection after `REFUSED_STREAM`.
+By httpcore's source, its pool leaves a connection only once that has failed, has had a GOAWAY or has used up its stream IDs, and the first two fail its running answers. A redirect would come back on the same connection.
+The gateway could serve such a client's new requests. But a busy one would then keep the drain going until `--drain-timeout`, which would cut its running answers, and that is worse than a refusal.
 
 **Tests.** Those of `http2_clients`, with Node and httpx, and `a_draining_gateway_closes_the_idle_connections_in_a_clients_pool`. Those in which a client must leave fail at 0e5492c2.
 

@@ -12,4 +12,11 @@ It also has 250 ms to read its last answers. Waiting for the answer to a PING wo
 
 **Tests.** `clients_that_stay_lose_no_request_during_a_drain_delay`, `httpx_loses_no_request_for_the_memory_that_others_use` and `httpxs_answers_that_end_together_outlast_a_drain`.
 
-**Cost.** httpx is no longer moved during the delay, so it may get `unavailable` for 250 ms after it. It can still lose finished answers if it reads nothing for 250 ms just as they end in a drain, or while its tenant is near its limit.
+**Cost.** httpx is no longer moved during the delay, so it may get `unavailable` for 250 ms after it. It could still lose finished answers if it read nothing for 250 ms just as they ended in a drain, or while its tenant was near its limit.
+
+## A client that stalls
+
+That last loss is mended too. httpx reads 64 KiB at a time, and reads again only for a task that has nothing left. So 64 KiB of frames of an unknown kind now come before its GOAWAY ([`output.rs`](../../crates/openai/src/http/http2/output.rs)), and no read has both that and the end of an answer.
+To close with no GOAWAY would have saved the answers too, but by httpcore's source the next request would then fail, where it is now sent again.
+
+`httpxs_answers_outlast_a_drain_though_it_reads_their_ends_after_its_connection_has_closed` stops the client until the gateway has exited, and failed before.

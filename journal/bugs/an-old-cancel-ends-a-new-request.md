@@ -19,7 +19,7 @@ To drop an unconfirmed cancel at its 503 would have been simpler. But it may be 
 
 For 0.8 s after a pause of a minute, a cancel counts as made when the pause began. It ends a request from before then, and gets 503.
 
-Over HTTP/1.1 the kernel says when the bytes came, so a new cancel is confirmed as usual. Over HTTP/2 a later ping would hide an old cancel's age, so a new one gets that 503 too. That is a known issue.
+Over HTTP/1.1 the kernel says when the bytes came, so a new cancel is confirmed as usual. Over HTTP/2 a later ping would hide an old cancel's age, so a new one got that 503 too, until [a later fix](a-new-cancel-was-taken-for-an-old-one.md).
 A cancel that was read just before the pause, and had not reached the state machine, counts as old too. No test hits that instant.
 
 The first version also ignored every cancel whose stream had been reset. An independent review showed that a healthy gateway then lost the cancels of a client that waits for no answer, 8 of 8.

@@ -27,6 +27,23 @@ async def no_id(p):
     p.v.check("requests", call.id.startswith("req-"), f"Envoy gave a request the ID {call.id}")
 
 
+async def parting_cancels(p: Probe) -> None:
+    """Their senders close at once. They stay out of the record, which has only cancels that wait for a reply."""
+    host, port = p.fleet.urls[0].removeprefix("http://").split(":")
+    body = '{"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 1}'
+    for number in range(20):
+        _, writer = await asyncio.open_connection(host, port)
+        writer.write(f"POST /v1/requests/parting-{number}/cancel HTTP/1.1\r\nHost: baton\r\n\r\n".encode())
+        writer.close()
+        await asyncio.sleep(0.2)
+        reader, writer = await asyncio.open_connection(host, port)
+        headers = f"Host: baton\r\nX-Request-Id: parting-{number}\r\nContent-Length: {len(body)}"
+        writer.write(f"POST /v1/chat/completions HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode())
+        status = await reader.readline()
+        writer.close()
+        p.v.check("requests", b" 499" in status, f"a cancel whose sender had gone was lost: {status!r}")
+
+
 async def lost_gateways(p):
     for kind in "drain", "kill", "freeze":
         calls = [Call(p.a, prompt(20, 400), expect=None if kind == "drain" else "broken") for _ in range(40)]
@@ -65,7 +82,7 @@ async def envoy(record, fleet, v, seed):
     await fleet.others.enter_async_context(running(fleet.directory / "envoy.log", "envoy", "-c", path, "--concurrency", "2", "--disable-hot-restart"))
     await asyncio.sleep(3)
     fleet.urls = [url]
-    await each(Probe(record, fleet, v), no_id, long_answers)
+    await each(Probe(record, fleet, v), no_id, parting_cancels, long_answers)
     await asyncio.gather(load.traffic(record, fleet, seed, 25, 40), load.hurt_processes(fleet, seed, 20, ("decode", "nic")))
     await asyncio.sleep(3)
     await each(Probe(record, fleet, v), lost_gateways, no_gateway)

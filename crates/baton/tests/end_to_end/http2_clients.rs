@@ -7,6 +7,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 use std::{slice, thread};
 
+use baton_lab::fleet::{Signal, signal};
 use serde_json::{Value, json};
 
 use crate::support::{
@@ -234,6 +235,24 @@ fn httpxs_answers_that_end_together_outlast_a_drain() {
         let begun = || leaving.metrics().unwrap().get("vllm:time_to_first_token_seconds_count");
         wait_until("the answers", || begun() == 8.0);
         leaving.drain();
+        for chat in chats {
+            assert_eq!(client.answer(&chat), Ok(chat.expected()));
+        }
+    });
+}
+
+#[test]
+fn httpxs_answers_outlast_a_drain_though_it_reads_their_ends_after_its_connection_has_closed() {
+    beside_another_gateway("--drain-timeout 1h", |leaving, _| {
+        let chats = [(); 8].map(|()| Chat::new(1, 200).with("stream", false));
+        let mut client = Client::httpx();
+        client.send(leaving.api(), &chats);
+        let begun = || leaving.metrics().unwrap().get("vllm:time_to_first_token_seconds_count");
+        wait_until("the answers", || begun() == 8.0);
+        signal(client.process.id(), Signal::STOP).unwrap();
+        leaving.drain();
+        leaving.wait_for_exit();
+        signal(client.process.id(), Signal::CONT).unwrap();
         for chat in chats {
             assert_eq!(client.answer(&chat), Ok(chat.expected()));
         }

@@ -10,7 +10,8 @@ use serde_json::Value;
 use tempfile::NamedTempFile;
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Gateway, Reply, crash, gateway, start, wait_for, wait_until,
+    BATON, Chat, ENDLESS, Gateway, KeptConnection, Reply, crash, gateway, start, wait_for,
+    wait_until,
 };
 
 fn fleet_with_limit(limit: u32) -> (Fleet, NamedTempFile) {
@@ -228,26 +229,63 @@ fn limits_are_kept_through_eight_gateways_as_replicas_die_and_the_usage_log_agre
     assert!(are_kept);
 }
 
-mod known_issues {
-    use super::*;
+fn instant_fleet_with_limit(limit: u32) -> (Fleet, NamedTempFile) {
+    let keys = NamedTempFile::new().unwrap();
+    fs::write(&keys, format!("ada sk-1 tokens-per-minute={limit}\n")).unwrap();
+    let flags = "--gateways 2 --decode 1 --profile instant --api-keys";
+    (start(&format!("{flags} {}", keys.path().display())), keys)
+}
 
-    #[test]
-    #[should_panic(expected = "it has used up the limit")]
-    fn a_whole_answer_that_is_cut_off_counts_no_more_than_in_the_bill() {
-        let keys = NamedTempFile::new().unwrap();
-        fs::write(&keys, "ada sk-1 tokens-per-minute=100000\n").unwrap();
-        let fleet =
-            start(&format!("--decode 1 --profile instant --api-keys {}", keys.path().display()));
-        let api = gateway(&fleet, 0).over_http2();
-        assert_eq!(
-            api.send(&Chat::new(1, 105_000).key("sk-1").with("stream", false)).reply().status,
-            200
-        );
-        sleep(Duration::from_millis(200));
-        assert_ne!(
-            api.ask(&Chat::new(1, 1).key("sk-1")).ending,
-            "busy",
-            "it has used up the limit"
-        );
+/// Its client takes the 200, leaves room for only so many bytes, and resets the stream.
+fn cut_off(fleet: &Fleet, chat: &Chat, window_bytes: u32) {
+    let mut connection = KeptConnection::open(gateway(fleet, 0), window_bytes);
+    let reply = connection.send(chat).reply();
+    assert_eq!(reply.status, 200);
+    wait_until("the limit to be used up", || !has_room(gateway(fleet, 0)));
+}
+
+fn has_room(gateway: Gateway) -> bool {
+    gateway.ask(&Chat::new(1, 1).key("sk-1")).ending != "busy"
+}
+
+#[test]
+fn a_whole_answer_that_is_cut_off_counts_no_more_than_in_the_bill() {
+    for (limit, tokens) in [(100_000, 105_000), (2000, 2100)] {
+        let (fleet, _keys) = instant_fleet_with_limit(limit);
+        let chat = Chat::new(1, tokens).key("sk-1").with("stream", false);
+        cut_off(&fleet, &chat, 0);
+        assert_room_comes_back(&fleet);
+        gateway(&fleet, 0).assert_answers(&chat);
+        assert!(!has_room(gateway(&fleet, 0)), "its retry was not counted");
     }
+}
+
+#[test]
+fn what_a_stalled_client_was_never_sent_does_not_count() {
+    for is_streamed in [true, false] {
+        let (fleet, _keys) = instant_fleet_with_limit(100_000);
+        cut_off(&fleet, &Chat::new(1, 105_000).key("sk-1").with("stream", is_streamed), 1000);
+        assert_room_comes_back(&fleet);
+    }
+}
+
+/// It would do so after a minute in any case.
+fn assert_room_comes_back(fleet: &Fleet) {
+    let began = Instant::now();
+    wait_until("room", || {
+        assert!(began.elapsed() < Duration::from_secs(20), "it has used up the limit");
+        (0..2).all(|index| has_room(gateway(fleet, index)))
+    });
+}
+
+#[test]
+fn a_whole_answer_that_is_cut_off_just_before_its_end_still_counts() {
+    let (fleet, _keys) = instant_fleet_with_limit(2000);
+    let chat = Chat::new(1, 2100).key("sk-1").with("stream", false);
+    let mut connection = KeptConnection::open(gateway(&fleet, 0), chat.expected().len() as u32);
+    let mut reply = connection.send(&chat).reply();
+    wait_until("some of it", || !reply.take_what_has_come().is_empty());
+    drop(reply);
+    sleep(Duration::from_millis(200));
+    assert!(!has_room(gateway(&fleet, 0)));
 }

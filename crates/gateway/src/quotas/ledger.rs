@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_protocol::{Forecast, Minutes, RequestKey};
 
-const MINUTE_S: u64 = 60;
+pub(super) const MINUTE_S: u64 = 60;
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -66,6 +66,15 @@ impl Ledger {
             _ if tokens == 0 => {}
             Some((second, earlier)) if *second == now.as_secs() => *earlier += tokens,
             _ => self.seconds.push_back((now.as_secs(), tokens)),
+        }
+    }
+
+    /// Takes back some of the tokens of that second, unless it has been forgotten.
+    pub(super) fn refund(&mut self, second: u64, tokens: u64) {
+        if let Some((_, used)) = self.seconds.iter_mut().rfind(|it| it.0 == second) {
+            let tokens = tokens.min(*used);
+            *used -= tokens;
+            self.used -= tokens;
         }
     }
 

@@ -13,6 +13,7 @@
 
 mod account;
 mod balance;
+mod charges;
 mod ledger;
 mod others;
 mod replicas;
@@ -27,6 +28,7 @@ use baton_protocol::table::{Call, LeaseId, TableTime};
 use baton_protocol::{Forecast, RequestKey, Tenant};
 
 use self::account::Account;
+use self::charges::{Charges, Refund};
 use self::replicas::Replicas;
 use crate::{Chat, ClientId, Code, Error};
 
@@ -92,6 +94,7 @@ pub(crate) struct Quotas {
     lease: LeaseId,
     /// Only the operator's file of keys gives limits, so no client can add to these.
     accounts: BTreeMap<Tenant, Account>,
+    charges: Charges,
     replicas: Replicas,
     /// When each active account is to be reported next, soonest first.
     reports_due: VecDeque<(Duration, Tenant)>,
@@ -107,6 +110,7 @@ impl Quotas {
         Self {
             lease,
             accounts: BTreeMap::new(),
+            charges: Charges::default(),
             replicas: Replicas::new(replicas),
             reports_due: VecDeque::new(),
             answers_due: VecDeque::new(),
@@ -168,7 +172,27 @@ impl Quotas {
         if balance.has_much_to_report() {
             self.report(now, claim.tenant);
         }
+        self.charges.add(now, claim, delivery.counted, grant.tokens);
         grant
+    }
+
+    /// A client begins to read an answer. It must be [removed](Self::remove_client).
+    pub(crate) fn add_client(&mut self, client: ClientId, tenant: Tenant, key: RequestKey) {
+        if self.limit_of(tenant).is_some() {
+            self.charges.add_client(client, tenant, key);
+        }
+    }
+
+    /// If it was its answer's last client, gives back what none was `sent`, and returns how much still counts.
+    pub(crate) fn remove_client(
+        &mut self,
+        client: ClientId,
+        sent: u32,
+    ) -> Option<(RequestKey, u32)> {
+        let Refund { tenant, key, counted, seconds } = self.charges.remove_client(client, sent)?;
+        let ledger = &mut self.accounts.get_mut(&tenant).expect("none is removed").balance.ledger;
+        seconds.into_iter().for_each(|(second, tokens)| ledger.refund(second, tokens));
+        Some((key, counted))
     }
 
     /// Frees whatever has been set aside for a request.

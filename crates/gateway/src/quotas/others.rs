@@ -1,6 +1,6 @@
 //! What replicas have said of one tenant's tokens at the other gateways.
 //!
-//! A replica may have missed reports, or have restarted. But a token that has been used stays used,
+//! A replica may have missed reports, or have restarted. But a token that has been used stays used, unless it was never sent,
 //! so the most that any has said is the best that is known. What is set aside comes from the latest.
 
 use std::time::Duration;

@@ -290,14 +290,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "WasPaused")]
-    fn a_new_cancel_of_unknown_age_is_confirmed_just_after_a_long_pause() {
-        let mut fleet = Fleet::waking_after(65);
-        fleet.pass(ms(500));
-        fleet.cancel_a(0).unwrap();
-    }
-
-    #[test]
     #[should_panic(expected = "its minute began at the waking")]
     fn a_cancel_that_is_read_late_and_gets_no_200_has_only_the_rest_of_its_minute() {
         let mut fleet = Fleet::waking_after(40);

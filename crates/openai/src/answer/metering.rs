@@ -1,4 +1,4 @@
-//! Tells the usage log how far an answer has been written.
+//! Tells the usage log and a tenant's limit how far an answer has been written.
 //!
 //! A token counts once the connection has taken its text past flow control, and has written to its socket. One
 //! that has no text of its own, or whose text has to wait, counts with the next piece. A whole answer
@@ -70,6 +70,22 @@ impl Answer {
             meter.lock().set_origin(origin);
             *is_named = true;
         })
+    }
+
+    /// Tells its tenant's limit that the connection has begun to take all that has been rendered. That cannot
+    /// wait for a receipt, or a client that left the last byte unread would have no limit.
+    #[inline]
+    pub(crate) fn note_sent(&mut self) {
+        let others =
+            self.others.iter_mut().flat_map(|it| &mut it.0).map(|(one, other)| (one, &*other));
+        for (subscription, renderer) in
+            [(&mut self.subscription, &self.renderer)].into_iter().chain(others)
+        {
+            let place = renderer.cursor.as_ref().map_or(0, Cursor::place);
+            let is_whole = renderer.has_ended && !renderer.has_failed();
+            // The prompt counts with the first choice's first token, whichever choice is sent first.
+            subscription.note_sent(if is_whole { u32::MAX } else { place.max(1) });
+        }
     }
 
     /// The receipt for what a choice has just rendered.

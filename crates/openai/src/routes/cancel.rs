@@ -7,7 +7,6 @@ use baton_gateway::Error;
 use baton_gateway::shell::Dispatcher;
 use baton_protocol::Tenant;
 use baton_protocol::table::Id;
-use http::Version;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -17,6 +16,9 @@ use crate::limits::Connection;
 /// A cancel that arrived earlier may have waited through a pause.
 const NEW_FOR: Duration = Duration::from_secs(30);
 
+/// With no 200 to count from, an older one has only the rest of its minute.
+const UNANSWERED_NEW_FOR: Duration = Duration::from_secs(1);
+
 /// What is left of a cancel's spare second, if the table's clock is 1% fast.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(350);
 
@@ -24,27 +26,22 @@ const WRITE_DELAY_MAX: Duration = Duration::from_millis(350);
 pub(super) struct Cancel {
     pub(super) tenant: Tenant,
     id: String,
-    version: Version,
+    /// The longest that it may have lain in its socket.
+    pub(super) age_max: Duration,
     /// Until it has been made.
     gateway: Option<Arc<Dispatcher>>,
 }
 
 impl Cancel {
-    pub(super) fn new(
-        tenant: Tenant,
-        id: String,
-        version: Version,
-        gateway: Arc<Dispatcher>,
-    ) -> Self {
-        Self { tenant, id, version, gateway: Some(gateway) }
+    pub(super) fn new(tenant: Tenant, id: String, gateway: Arc<Dispatcher>) -> Self {
+        Self { tenant, id, age_max: Duration::MAX, gateway: Some(gateway) }
     }
 
     pub(super) async fn respond(mut self, connection: &Connection) -> Result<Response, Error> {
         let deadline = Instant::now() + WRITE_DELAY_MAX;
-        // Over HTTP/2, later frames may have come behind it.
-        let is_new = self.version < Version::HTTP_2 && connection.socket.silent_for() < NEW_FOR;
         let gateway = self.gateway.take().expect("it is made once");
-        let confirmation = gateway.cancel(Id::new(self.tenant, &self.id), is_new).await?;
+        let confirmation =
+            gateway.cancel(Id::new(self.tenant, &self.id), self.age_max < NEW_FOR).await?;
         connection.socket.if_written_after(deadline.into_std(), move || confirmation.end_late());
         Ok(json(json!({"id": self.id, "cancelled": true}).to_string()))
     }
@@ -53,7 +50,10 @@ impl Cancel {
 impl Drop for Cancel {
     fn drop(&mut self) {
         if let Some(gateway) = &self.gateway {
-            gateway.cancel_unanswered(Id::new(self.tenant, &self.id));
+            gateway.cancel_unanswered(
+                Id::new(self.tenant, &self.id),
+                self.age_max < UNANSWERED_NEW_FOR,
+            );
         }
     }
 }

@@ -12,6 +12,7 @@ mod tokenize;
 mod usage;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_gateway::shell::Dispatcher;
 use baton_gateway::{Code, Error, Maker, Terms};
@@ -103,7 +104,7 @@ impl Api {
             (&Method::POST, _, Some(id), _) => {
                 let (tenant, id) = (tenant?.0, Vec::from_iter(percent_decode_str(id)));
                 let id = headers::checked_id(&id)?;
-                Ok(Route::Cancel(Cancel::new(tenant, id, head.version, self.gateway.clone())))
+                Ok(Route::Cancel(Cancel::new(tenant, id, self.gateway.clone())))
             }
             // Its headers mean what a chat's do.
             (&Method::POST, TOKENIZE, ..) => {
@@ -152,6 +153,14 @@ impl Api {
 }
 
 impl Call {
+    /// Gives a cancel the longest that it may have lain in its socket.
+    pub(crate) fn aged(mut self, age_max: impl FnOnce() -> Duration) -> Self {
+        if let Ok(Route::Cancel(cancel)) = &mut self.route {
+            cancel.age_max = age_max();
+        }
+        self
+    }
+
     pub(crate) fn is_cancel(&self) -> bool {
         matches!(self.route, Ok(Route::Cancel(_)))
     }

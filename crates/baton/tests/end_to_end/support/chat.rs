@@ -6,7 +6,7 @@ use baton_model::{PAGE_TOKENS, Prompt, Reference};
 use hyper::HeaderMap;
 use serde_json::{Value, json};
 
-use super::http::{Gateway, Pending, Reply};
+use super::http::{Gateway, KeptConnection, Pending, Reply};
 
 #[derive(Clone)]
 pub struct Chat {
@@ -113,6 +113,15 @@ impl Chat {
     pub fn assert_cut_short(&self, answer: &Answer, code: &str) {
         assert_eq!(answer.ending, code);
         assert!(self.expected().starts_with(&answer.text), "wrong tokens: {}", answer.text);
+    }
+}
+
+impl KeptConnection {
+    pub fn send(&mut self, chat: &Chat) -> Pending {
+        let request = hyper::Request::post("http://baton/v1/chat/completions");
+        let mut request = request.body(chat.body.to_string()).unwrap();
+        *request.headers_mut() = chat.headers.clone();
+        self.request(request)
     }
 }
 

@@ -63,7 +63,11 @@ impl KeptConnection {
     /// Dropping its reply resets only its stream.
     pub fn post(&mut self, path: &str, body: &Value) -> Pending {
         let request = Request::post(format!("http://baton{path}")).body(body.to_string());
-        let response = self.0.send_request(request.unwrap());
+        self.request(request.unwrap())
+    }
+
+    pub fn request(&mut self, request: Request<String>) -> Pending {
+        let response = self.0.send_request(request);
         Pending(RUNTIME.spawn(async { Ok(response.await?) }))
     }
 }

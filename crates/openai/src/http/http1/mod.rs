@@ -43,7 +43,10 @@ pub(super) async fn serve(
             is_http10.store(true, Relaxed);
             connection.socket.reset_on_close(true);
         }
-        let (call, is_kept) = (api.route(&head), has_had_request.swap(true, Relaxed));
+        let (call, is_kept) = (
+            api.route(&head).aged(|| connection.socket.silent_for()),
+            has_had_request.swap(true, Relaxed),
+        );
         let delay = connection.count_request(call.tenant);
         let expects_continue = headers::expects_continue(&head.headers);
         Box::pin(async move {

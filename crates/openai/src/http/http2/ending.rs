@@ -7,17 +7,17 @@
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Context;
 use std::time::Duration;
 
 use baton_runtime::Mutex;
 use h2::{Reason, server};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::AsyncRead;
 use tokio::time::{Sleep, sleep};
-use tokio_util::io::{InspectReader, InspectWriter};
+use tokio_util::io::InspectReader;
 
 use super::data::Data;
+use super::output::{Output, Padded};
 use crate::http::Io;
 
 /// The last of the settings with which Python's h2 opens: 100 streams, and 64 KiB of headers. Unlike a
@@ -27,7 +27,7 @@ const PYTHON_SETTINGS: &[u8] = b"\0\x03\0\0\0\x64\0\x06\0\x01\0\0";
 /// The preface, and a frame of seven settings.
 const OPENING_BYTES: usize = 24 + 9 + 7 * 6;
 
-/// httpx also fails finished answers if it reads a GOAWAY together with their ends.
+/// httpx also fails finished answers if it reads a GOAWAY before their tasks have taken them.
 const READING_TIME: Duration = Duration::from_millis(250);
 
 /// A client reads so much without giving its window back, which would reset a connection that has closed.
@@ -38,8 +38,8 @@ pub(super) struct Ending {
     stage: Stage,
     /// The client's first bytes.
     opening: Arc<Mutex<Vec<u8>>>,
-    /// Since the connection last began a stream while it had none.
-    written_bytes: Arc<AtomicUsize>,
+    /// It counts from when the connection last began a stream while it had none.
+    output: Output,
     was_idle: bool,
     /// Runs from when a connection whose end is deferred first has no streams.
     reading: Option<Pin<Box<Sleep>>>,
@@ -68,18 +68,17 @@ impl Ending {
         })
     }
 
-    pub(super) fn count<W: AsyncWrite>(&self, writer: W) -> impl AsyncWrite + use<W> {
-        let written = self.written_bytes.clone();
-        InspectWriter::new(writer, move |bytes| _ = written.fetch_add(bytes.len(), Relaxed))
+    pub(super) fn wrap<W>(&self, writer: W) -> Padded<W> {
+        self.output.wrap(writer)
     }
 
     /// Whether a client that has not answered the GOAWAY's ping could lose an answer by a close. It may be a
     /// slow reader, or one that reads only when it has a request. To be called whenever `is_idle` changes.
     pub(super) fn may_have_unread(&mut self, is_idle: bool) -> bool {
         if mem::replace(&mut self.was_idle, is_idle) && !is_idle {
-            self.written_bytes.store(0, Relaxed);
+            self.output.restart_count();
         }
-        !is_idle || self.written_bytes.load(Relaxed) > UNREAD_BYTES_MAX
+        !is_idle || self.output.bytes() > UNREAD_BYTES_MAX
     }
 
     pub(super) fn stage(&self) -> Stage {
@@ -121,6 +120,7 @@ impl Ending {
     ) {
         if self.stage == Stage::Deferred
             && !h2.has_streams()
+            && self.output.is_flushed()
             && self
                 .reading
                 .get_or_insert_with(|| Box::pin(sleep(READING_TIME)))
@@ -128,6 +128,7 @@ impl Ending {
                 .poll(context)
                 .is_ready()
         {
+            self.output.pad();
             self.close(h2);
             context.waker().wake_by_ref();
         }
