@@ -23,6 +23,8 @@ static_resources:
                         - match: {prefix: /v1/requests/}
                           route:
                             cluster: cancels
+                            # Envoy drops the request of a client that has gone, but not its copy.
+                            request_mirror_policies: [{cluster: cancels}]
                             # A gateway answers a cancel within 110 ms, or else another is asked.
                             retry_policy:
                               retry_on: connect-failure,refused-stream,reset
