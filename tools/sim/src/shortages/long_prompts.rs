@@ -116,6 +116,21 @@ mod known_issues {
         assert!(is_in_time(&records.0[0]), "its first token was late");
     }
 
+    /// The interactive prompts need nearly all of the worker, and the batch one keeps its deadline.
+    #[test]
+    #[should_panic(expected = "an interactive request was refused")]
+    fn a_shorter_batch_prompt_gets_nothing_refused_by_a_worker_that_is_all_but_full() {
+        let served = |batch_at_ms: Option<u64>| {
+            fleet(100_000)
+                .sending(HOG, Ask { class: Class::Batch, ..ask(100_000, 2) }, batch_at_ms)
+                .sending(MODEST, ask(4000, 1), every(29, 1010..9000))
+                .until(11_000)
+                .served(MODEST, 0)
+        };
+        assert_eq!(served(None), 100, "the control");
+        assert_eq!(served(Some(1000)), 100, "an interactive request was refused");
+    }
+
     /// That prompt needs two thirds of the time until it would be failed.
     #[test]
     #[should_panic(expected = "a modest tenant was refused")]

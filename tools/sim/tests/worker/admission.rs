@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use baton_model::Profile;
 use baton_protocol::{
-    AttemptId, Call, Failure, FirstTokenLimit, ItlObjective, Prefill, Priority, Refusal, Reply,
-    Reserve, Role, Tenant,
+    AttemptId, Call, Class, Failure, FirstTokenLimit, ItlObjective, Prefill, Priority, Refusal,
+    Reply, Reserve, Role, Tenant,
 };
 use baton_sim::rig::{Solo, order, sealed_pages, worker_settings};
 use baton_transport::send::ConnectionId;
@@ -351,6 +351,30 @@ fn held_streams_go_on_if_all_the_others_leave_during_a_lent_pass() {
     decode.replies.clear();
     decode.run_ms(200);
     assert!(decode.replies.iter().any(|reply| matches!(reply, Reply::Step(_))));
+}
+
+/// Slower tokens mean more streams at once, and those would leave the next burst less time to borrow.
+#[test]
+fn batch_streams_slow_no_others_for_a_while_after_prompts_have_queued_on_their_worker() {
+    let (mut lender, chat) = (elastic_worker(30_000), Request::new(0, 20, 9000));
+    assert_eq!(chat.send_to(&mut lender), None);
+    for request in (1..300).map(|number| Request::new(number, 1, 9000)) {
+        let reserve = Reserve { class: Some(Class::Batch), ..request.reservation() };
+        assert_eq!(lender.reserve(GATEWAY, reserve, &sealed_pages(&request.prompt)), None);
+    }
+    let mut is_slowed_after = |prompt: Option<(u64, usize)>, wait_ms| {
+        if let Some((number, tokens)) = prompt {
+            let order = order(number, &Request::new(number, tokens, 1).prompt);
+            assert_eq!(lender.call(GATEWAY, Call::Prefill(order)), None);
+        }
+        lender.run_ms(wait_ms);
+        lender.replies.clear();
+        lender.run_ms(1000);
+        lender.tokens(chat.attempt()).len() < 40
+    };
+    assert!(is_slowed_after(Some((1000, 2000)), 2000));
+    assert!(!is_slowed_after(Some((1001, 30_000)), 2000));
+    assert!(is_slowed_after(None, 18_000));
 }
 
 /// Streams fill the machine after a long prompt was admitted.
