@@ -367,6 +367,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Panics and bounds from a review](panics-and-bounds-from-a-review.md)
 - [Refusals that never reached the table let an ID expire](refusals-that-never-reached-the-table.md)
 - [Refused retries kept the ID, and not the log](refused-retries-kept-the-id-and-not-the-log.md)
+- [Batch work slowed streams, which then left no time for bursts](slowed-streams-took-the-time-for-bursts.md)
 - [Speculation on CPU drew junk](speculation-on-cpu-drew-junk.md)
 - [The tests of the bills were never seen to fail](the-bills-tests-were-never-seen-to-fail.md)
 - [The limit and the bill are two counts](the-limit-and-the-bill-are-two-counts.md)

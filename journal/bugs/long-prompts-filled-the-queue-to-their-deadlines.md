@@ -20,6 +20,18 @@ In the simulator, a tenant began to send prompts of 7,000 tokens after 5 s of a 
 | Two, 29% | 2; 0 | 26; 0 | 9; 0 | 22; 0 | 22; 1 |
 | Four, 17% | 8; 0 | 23; 0 | 9; 0 | 13; 0 | 12; 0 |
 
+**Cost.** A lone tenant's burst of long prompts cannot be told from the start of a flood, so more of it is refused. These are single runs of `baton sim --seed 6101`.
+
+| Good, % | Before | After |
+|---|---|---|
+| The agents' trace on 3 + 11 workers | 99.47 | 99.17 |
+| Mooncake at 75 requests a second | 99.95 | 99.91 |
+| … at 150 | 62.5 | 68.8 |
+| `peak` at 250 | 100 | 100 |
+| `--load 3` | 56.7 | 57.2 |
+
+Two other builds with this rule gave the agents 99.05 and 98.88, and two without it 99.48 and 99.51. Keeping less time for tenants that had already asked made no difference there.
+
 **Still open.** One prompt of 250,000 tokens needs two thirds of the time until it is failed. Once an idle worker has admitted it, a newcomer's half could come only from failing it.
 
 **Tests.** `floods_of_long_prompts_leave_time_for_a_tenant_that_has_yet_to_ask` and `a_hogs_short_prompts_do_not_take_the_time_that_its_long_ones_leave`.
