@@ -7,6 +7,8 @@ set -efuo pipefail
 export LC_ALL=C
 
 SILENCE_MAX_MS=4000
+# A check also times out if this script is paused during it. So a new one has the last word.
+LAST_CHECK_MS=250
 LOOK_UP_INTERVAL=2
 
 fail() {
@@ -48,12 +50,12 @@ follow_address() {
     heard_at=$(now_ms)
     while is_running; do
         left=$((heard_at + SILENCE_MAX_MS - $(now_ms)))
-        if is_silent "$1" $((left > 250 ? left : 250)); then
+        if is_silent "$1" $((left > LAST_CHECK_MS ? left : LAST_CHECK_MS)); then
             if (($(now_ms) < heard_at + SILENCE_MAX_MS)); then
                 sleep 0.1
                 continue
             fi
-            connections "$1" --kill || true
+            if is_silent "$1" $LAST_CHECK_MS; then connections "$1" --kill || true; fi
         fi
         sleep 0.4
         heard_at=$(now_ms)

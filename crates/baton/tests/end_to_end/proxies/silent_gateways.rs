@@ -62,6 +62,20 @@ fn the_script_takes_no_route_for_silence_and_not_a_closed_port_or_a_slow_look_up
     assert!(began.elapsed() > Duration::from_millis(3900));
 }
 
+#[test]
+fn the_script_does_not_take_its_own_pause_for_a_gateways_silence() {
+    if !can_reset_connections() {
+        return skip_for_want_of("an ss that may reset connections");
+    }
+    let calls = tempfile::NamedTempFile::new().unwrap();
+    let script = script_whose_curl_does(&format!(
+        "echo >>{0}; [ $(wc -l <{0}) != 1 ] || {{ sleep 4; return 28; }}",
+        calls.path().display()
+    ));
+    wait_until("more checks", || calls.as_file().metadata().unwrap().len() > 2);
+    assert_eq!(script.stdout(), "");
+}
+
 mod known_issues {
     use super::*;
 
