@@ -293,6 +293,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [One worker's settings became its model's](one-workers-settings-became-its-models.md)
 - [A mistyped model's name stayed](a-mistyped-models-name-stayed.md)
 - [A gateway with `--ids` reversed](a-gateway-with-its-list-reversed.md)
+- [Costly grammars slow a decode](costly-grammars-slow-a-decode.md)
 - [`end-silent.sh` took its own pause for silence](end-silent-took-its-own-pause-for-silence.md)
 - [An upgrade step that came too late](an-upgrade-step-that-came-too-late.md)
 - [`baton status` missed a node that etcd had lost](status-missed-a-node-that-etcd-had-lost.md)

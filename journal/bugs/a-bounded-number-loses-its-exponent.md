@@ -14,6 +14,8 @@ An exclusive bound becomes the next double, so `1e-400` does not pass for a posi
 
 **The cost.** Under a maximum of 1, a model may now begin `85`, and must then go on to `85e-2` or the like. It used to be forced at the first digit. Such a mantissa ends after 17 decimals, or a greedy model could write zeros until `max_tokens`.
 
+The first version computed with fractions, and twelve exclusive ranges took 0.5 s to convert, where a trial allows 0.2 s. With decimals, forty take 0.49 s, and took 1.34 s before the fix. Forty inclusive ones take 0.15 s, and took 0.41 s.
+
 **What is left.** `1500e-9` and `0.05e3` still have no exponent to go on with.
 
 **The tests.** All 68 cases of `test_ranges.py` failed before. They compare the grammar with a validator, in every spelling, at each bound and the doubles beside it. The check's own script was not run again.

@@ -10,7 +10,6 @@ import re
 import struct
 from collections.abc import Iterable
 from decimal import Decimal
-from fractions import Fraction
 from itertools import groupby
 
 from .lengths import Rules, written
@@ -29,8 +28,8 @@ MARKED = re.compile(rf'\(\("{MARK}"\) \| \("(-?\d+)"\) \| \("(-?\d+)"\)\)')
 DECIMALS_MAX, MANTISSA_DECIMALS_MAX = 24, 17
 # With every mantissa, a range would be no regular language. These are 0.1 to 999.9.
 MANTISSA_PLACES = range(-1, 3)
-SMALLEST, LARGEST = Fraction("1e-324"), Fraction("1e308")
-TEN = Fraction(10)
+SMALLEST, LARGEST = Decimal("1e-324"), Decimal("1e308")
+TEN = Decimal(10)
 
 # The body of a rule. One that is empty matches no text.
 Body = str
@@ -78,9 +77,9 @@ def _unsigned(least: float, most: float) -> Body:
     if least > most:
         return ""
     # A text between the shortest texts of two doubles is read as a double between them.
-    low = Fraction(repr(least))
-    high = max(low, LARGEST) if most == math.inf else Fraction(repr(most))
-    first, last = (_place(max(it, Fraction(1))) for it in (low, high))
+    low = Decimal(repr(least))
+    high = max(low, LARGEST) if most == math.inf else Decimal(repr(most))
+    first, last = (max(it, Decimal(1)).adjusted() for it in (low, high))
     ways = [_digits(max(low, TEN**it * (it > 0)), high, it, -1) for it in sorted({first, last})]
     if last > first + 1:
         longest = "" if most == math.inf else last - 1
@@ -92,21 +91,21 @@ def _unsigned(least: float, most: float) -> Body:
     return _either(ways)
 
 
-def _with_exponent(low: Fraction, high: Fraction, place: int) -> Body:
-    """The numbers whose mantissa begins at that place."""
+def _with_exponent(low: Decimal, high: Decimal, place: int) -> Body:
+    """The numbers whose mantissa begins with the digit that counts `10**place`."""
 
-    def mantissas(low: Fraction, high: Fraction, decimals_max: int) -> Body:
+    def mantissas(low: Decimal, high: Decimal, decimals_max: int) -> Body:
         digits = _digits(max(low, TEN**place), high, place, decimals_max)
         return _then('"0"', digits) if place < 0 else digits
 
     def exponents(least: int, most: int) -> Body:
         def integers(least: int, most: int) -> Body:
-            return _either(_digits(Fraction(least), Fraction(most), it, 0) for it in range(3))
+            return _either(_digits(Decimal(least), Decimal(most), it, 0) for it in range(3))
 
         signed = [_then('"+"?', integers(least, most)), _then('"-"', integers(-most, -least))]
         return _then("[eE]", _either(signed))
 
-    first, last = _place(low) - place, _place(high) - place
+    first, last = low.adjusted() - place, high.adjusted() - place
     ways = [
         _then(mantissas(low / TEN**it, high / TEN**it, MANTISSA_DECIMALS_MAX), exponents(it, it))
         for it in sorted({first, last})
@@ -116,7 +115,7 @@ def _with_exponent(low: Fraction, high: Fraction, place: int) -> Body:
     return _either([*ways, _then(_either(every), exponents(first + 1, last - 1))])
 
 
-def _digits(low: Fraction, high: Fraction, place: int, decimals_max: int) -> Body:
+def _digits(low: Decimal, high: Decimal, place: int, decimals_max: int) -> Body:
     """The digits from the one that counts `10**place` onwards, which add up to a value in that range.
 
     A negative `decimals_max` is no limit.
@@ -143,11 +142,6 @@ def _any(digit: str, place: int, decimals_max: int) -> Body:
         return f"{digit}{{0,{most}}}"
     whole = f"{digit}{{{place + 1}}}" if place >= 0 else '""'
     return whole + f' ("." {digit}{{1,{most}}})?' * (decimals_max != 0)
-
-
-def _place(number: Fraction) -> int:
-    """Of its first digit, where that of the ones is 0."""
-    return (Decimal(number.numerator) / number.denominator).adjusted()
 
 
 def _either(ways: Iterable[Body]) -> Body:
