@@ -12,6 +12,6 @@ None of 106 drains now took over 0.8 s.
 
 A goodbye at once would be simpler. But if that gateway then died or drained, the worker would have a sampled answer's last copy, and would exit with it. Over a link that is kept, it sees the death, or is told to stay.
 
-**The cost.** Such a link lasts 65 s after its last stream. A gateway that is near its limit of links hangs up as before, so those drains can still take 30 s.
+**The cost.** Such a link lasts 65 s after its last stream. Links to caches give way to it. A gateway that is past its limit of 900 links even so, as after a large zone's loss, hangs up as before, and a drain within the next 30 s then waits.
 
 **The test.** `a_worker_that_leaves_the_gateways_rows_is_told_goodbye_once_its_logs_have_expired`.

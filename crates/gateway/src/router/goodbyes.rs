@@ -29,8 +29,8 @@ impl Router {
     }
 
     pub(super) fn say_goodbyes(&mut self, now: Duration) {
-        // A gateway that is short of links only hangs up. That costs a drain time, and loses no log.
-        let mut excess = self.excess_links();
+        // Past its limit of links a gateway only hangs up. That costs a drain time, and loses no log.
+        let mut excess = self.links.iter().len().saturating_sub(self.links_max());
         let mut leaving = Vec::new();
         for link in self.links.iter_mut().filter(|it| it.is_up() && !it.node.is_in_use()) {
             let Some(until) = link.node.has_logs_until else { continue };

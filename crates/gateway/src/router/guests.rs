@@ -125,7 +125,8 @@ impl Router {
         waiting.retain(|&(worker, _)| self.is_dialling(worker));
         self.waiting = waiting;
 
-        let excess = self.excess_links();
+        let room_wanted = (self.links_max() - self.neighbours) / 4;
+        let excess = (self.links.iter().len() + room_wanted).saturating_sub(self.links_max());
         let workers = self.links.iter_mut().map(|link| &mut link.node);
         let is_idle =
             |it: &&mut Worker| !it.is_neighbour && it.attempts == 0 && !it.is_corrupting(now);
@@ -144,13 +145,7 @@ impl Router {
         (LINKS_MAX * self.fleet_share) as usize
     }
 
-    /// How many links should go, to leave room for new guests.
-    pub(super) fn excess_links(&self) -> usize {
-        let room_wanted = (self.links_max() - self.neighbours) / 4;
-        (self.links.iter().len() + room_wanted).saturating_sub(self.links_max())
-    }
-
-    fn links_max(&self) -> usize {
+    pub(super) fn links_max(&self) -> usize {
         self.link_budget().max(self.neighbours + GUESTS_MIN)
     }
 
