@@ -1,6 +1,7 @@
 r"""Respells regular expressions where xgrammar would misread them.
 
 It lets `\x20` swallow the next hex digits, and negates a class that begins with an escaped caret.
+It also takes a schema's pattern for all of a string, where JSON Schema looks for it in any part.
 """
 
 import json
@@ -26,6 +27,10 @@ OTHERS += r"\u2030-\u205e\u2060-\u2fff\u3001-\ufefe\uff00-\U0010ffff"
 SPACE_SETS = {r"\s": SPACES, r"\S": OTHERS}
 SETS = SPACE_SETS | {".": r"^\n\r\u2028\u2029"}
 
+# Beyond that, or with a letter outside ASCII, xgrammar would let a class match a raw quote in JSON.
+REPEATS_MAX = 128
+ANY_TEXT, UNESCAPED_TEXT = r"[\s\S]*", r'[^"\\\u0000-\u001f]*'
+
 
 def respelled(kind: str, text: str) -> str:
     """A grammar of that kind, with each of its patterns respelled."""
@@ -43,14 +48,37 @@ def is_misread(lark: str) -> bool:
     return bool(re.search(r"(\\x\w\w|[\x7f-\xff])[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]", lark))
 
 
+def has_a_long_repeat(pattern: str) -> bool:
+    return any(int(it) > REPEATS_MAX for it in re.findall(r"[{,]\s*(\d+)", pattern))
+
+
 def _with_patterns_respelled(schema: Schema) -> Schema:
     """In a schema's patterns, `grammars.narrowed` sees to the spaces and the dot."""
     new = dict(schema)
     if isinstance(pattern := schema.get("pattern"), str):
-        new["pattern"] = _pattern(pattern, SETS if schema.get("type") == "regex" else {})
+        is_whole = schema.get("type") == "regex"
+        new["pattern"] = _pattern(pattern, SETS) if is_whole else _padded(_pattern(pattern, {}))
     if isinstance(parts := schema.get("patternProperties"), dict):
-        new["patternProperties"] = {_pattern(name, {}): it for name, it in parts.items()}
+        new["patternProperties"] = {_padded(_pattern(name, {})): it for name, it in parts.items()}
     return new
+
+
+def _padded(pattern: str) -> str:
+    """Matches all of each string that `pattern` finds something in. Trials refuse an inner anchor."""
+    branches: list[list[str]] = [[]]
+    depth = 0
+    for atom in (it[0] for it in ATOM.finditer(pattern)):
+        depth += (atom == "(") - (atom == ")")
+        if atom == "|" and not depth:
+            branches.append([])
+        else:
+            branches[-1].append(atom)
+    is_ascii = pattern.isascii() and not re.search(r"\\[uU](?!00[0-7])", pattern)
+    text = ANY_TEXT if is_ascii and not has_a_long_repeat(pattern) else UNESCAPED_TEXT
+    return "|".join(
+        text * (it[0] != "^") + "".join(it) + text * (it[-1] != "$") if it else text
+        for it in branches
+    )
 
 
 def _pattern(pattern: str, sets: dict[str, str]) -> str:

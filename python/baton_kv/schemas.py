@@ -13,6 +13,7 @@ from jsonschema import Draft202012Validator
 from xgrammar import Grammar, GrammarCompiler, GrammarMatcher, TokenizerInfo
 
 from .grammars import format_grammar, narrowed
+from .patterns import has_a_long_repeat
 from .ranges import BOUNDS, EXCLUSIVE, bounds_of
 from .subschemas import Schema
 
@@ -51,7 +52,6 @@ CUT_VALUE = re.compile(r"</(?:parameter|arg_value)>")
 ESCAPED = ['"', "\\", *map(chr, range(32))]
 # What stands for one character in a pattern.
 ATOM = re.compile(r"\[(?:\\.|[^\\\]])*\]|\\x..|\\u....|\\.|[^()*+?{}|^$]", re.DOTALL)
-REPEATS_MAX = 128
 ENFORCED_FORMATS = ["date", "time", "date-time", "duration", "email", "hostname", "ipv4", "ipv6"]
 ENFORCED_FORMATS += ["uuid", "uri", "uri-reference", "uri-template"]
 # The rest of JSON Schema's. It passes over them, or allows a raw quote. Any other is an annotation.
@@ -230,7 +230,7 @@ def _leaves_its_string(pattern: str) -> bool:
 
     if not any(map(needs_an_escape, set(ATOM.findall(pattern)))):
         return False
-    if any(int(it) > REPEATS_MAX for it in re.findall(r"[{,]\s*(\d+)", pattern)):
+    if has_a_long_repeat(pattern):
         return True
     rules = str(Grammar.from_json_schema({"type": "string", "pattern": pattern}))
     return not re.search(r"^\S+ ::= Regex\(", rules, re.MULTILINE)

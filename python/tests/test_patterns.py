@@ -98,3 +98,29 @@ def test_random_patterns_allow_only_what_they_match() -> None:
                 assert ours == matches if place[0] == "regex" else ours <= matches, place
                 compared += 1
     assert compared > 1500
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    ["^/", r"\.py$", "b", "^a|y$", "(a|/)b|é", "[|$]", r"a\$", "^é", "^[a-z]{1,200}", r"\S", ""],
+)
+def test_a_schemas_pattern_may_match_any_part_of_its_string(pattern: str) -> None:
+    texts = ["", " ", "/", "/tmp/a b", "a.py", "a.pyc", "cab", "xy", "yx", "été", "a$1", "1|<é"]
+    string = {"type": "string", "pattern": pattern}
+    call = {
+        "type": "json_schema",
+        "style": "qwen_xml",
+        "json_schema": {"properties": {"a": string}},
+    }
+    tag = json.dumps({"type": "structural_tag", "format": call})
+    keys = [{"patternProperties": {pattern: {"const": 1}}}, {"propertyNames": string}]
+    for place in [
+        ("json_schema", json.dumps(string), '"{}"'.format),
+        ("structural_tag", tag, "<parameter=a>{}</parameter>".format),
+        *(
+            ("json_schema", json.dumps({"type": "object"} | it), '{{"{}": 1}}'.format)
+            for it in keys
+        ),
+    ]:
+        assert allowed(*place, texts) == set(filter(re.compile(pattern).search, texts)), place
+    assert not allowed("json_schema", json.dumps(string), '"{}"'.format, ['/é"b', "é\nb", 'a"'])
