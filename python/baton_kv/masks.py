@@ -93,10 +93,12 @@ def end_only_where_grammars_do() -> None:
                 continue
             if follows_a_call(grammar):
                 continue
-            # The turn may end only if the grammar allows an empty answer.
-            allowed = xgrammar.allocate_token_bitmask(1, grammar.vocab_size)
-            grammar.fill_bitmask(allowed, 0)
-            others = mask_without(set(grammar.matcher.stop_token_ids), grammar.vocab_size)
-            manager._grammar_bitmask[index] &= allowed[0] | others
+            allowed = mask_without(set(grammar.matcher.stop_token_ids), grammar.vocab_size)
+            # A grammar for calls that the model need not make allows an empty answer.
+            if not getattr(grammar, "needs_answer", False):
+                first = xgrammar.allocate_token_bitmask(1, grammar.vocab_size)
+                grammar.fill_bitmask(first, 0)
+                allowed |= first[0]
+            manager._grammar_bitmask[index] &= allowed
 
     StructuredOutputManager._fill_bitmasks = fill_bitmasks  # type: ignore[assignment, method-assign]

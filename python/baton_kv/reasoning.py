@@ -17,6 +17,8 @@ END = "baton_reasoning_end"
 CALL_STARTS = "baton_call_starts"
 # The tag after which the turn may end, though its grammar has not begun. The gateway checks that call.
 CALL_END = "baton_call_end"
+# Otherwise the turn cannot end in its reasoning, even if the grammar allows an empty answer.
+NEEDS_ANSWER = "baton_needs_answer"
 
 
 def begin_grammars_as_told() -> None:
@@ -32,6 +34,7 @@ def begin_grammars_as_told() -> None:
         told, state = _told(request), request.structured_output_request
         if END not in told or state.reasoning_ended:
             return get_bounds(manager, request, spec_tokens, spec_tokens_committed)
+        state.grammar.needs_answer = told.get(NEEDS_ANSWER, False)
         written = request.num_output_tokens - len(spec_tokens) * spec_tokens_committed
 
         def last_text(tag: str, count: int) -> str:

@@ -63,7 +63,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 raise Unfit("another field has a grammar too, and vLLM would obey only one")
             # A forced call has no content, so a schema for that asks nothing of it.
             is_for_content = field == "response_format" and "json" in outputs
-            if request.get("tool_choice", "auto") not in ("auto", "none") and not is_for_content:
+            if _forces_a_call(request) and not is_for_content:
                 raise Unfit("`tool_choice` makes a grammar too, and vLLM would obey only one")
             tried.append(grammar := _grammar(outputs))
             await trials.run_once(tenant, salt, grammar)
@@ -94,8 +94,8 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 if outputs and (grammar := _grammar(outputs)) not in tried:
                     if grammar[0] == "json_schema" and request.get("tool_choice") == "required":
                         _check_nestable(grammar[1])
-                    if tried and grammar[0] == "structural_tag":
-                        outputs["structural_tag"] = _without_free_text(grammar[1])
+                    if (tried or _wants_an_object(request)) and grammar[0] == "structural_tag":
+                        outputs["structural_tag"] = _without_free_text(grammar[1], request)
                         grammar, answer = _grammar(outputs), JSONResponse(rendered)
                     await trials.run_once(tenant, salt, grammar)
     except (Unfit, RecursionError) as error:
@@ -162,16 +162,28 @@ def _forbids_every_call(request: dict[str, Any]) -> bool:
     return bool(may_call) and not any(it in grammar for it in names)
 
 
-def _without_free_text(text: str) -> str:
-    """vLLM allows a client's format or else calls, and would allow any text after the first call."""
+def _forces_a_call(request: dict[str, Any]) -> bool:
+    return request.get("tool_choice", "auto") not in ("auto", "none")
+
+
+def _wants_an_object(request: dict[str, Any]) -> bool:
+    return bool((request.get("response_format") or {}).get("type") == "json_object")
+
+
+def _without_free_text(text: str, request: dict[str, Any]) -> str:
+    """Where calls take the place of a client's format, vLLM would allow any text after the first."""
+
+    def alone(calls: dict[str, Any]) -> dict[str, Any]:
+        padding = {"type": "regex", "pattern": r"[ \n]{0,2}"}
+        one = {"type": "sequence", "elements": [{"type": "or", "elements": calls["tags"]}, padding]}
+        return one if calls.get("stop_after_first") else {"type": "plus", "content": one}
+
     tag = json.loads(text)
     match tag.get("format"):
         case {"type": "or", "elements": [{"type": "triggered_tags"} as calls, _]}:
-            padding = {"type": "regex", "pattern": r"[ \n]{0,2}"}
-            parts = [{"type": "or", "elements": calls["tags"]}, padding]
-            one = {"type": "sequence", "elements": parts}
-            several = {"type": "plus", "content": one}
-            tag["format"]["elements"][0] = one if calls.get("stop_after_first") else several
+            tag["format"]["elements"][0] = alone(calls)
+        case {"type": "triggered_tags"} as calls if _forces_a_call(request):
+            tag["format"] = alone(calls)
     return json.dumps(tag)
 
 

@@ -54,7 +54,10 @@ def measure(api: str, name: str, count: int, dice: random.Random) -> list[Stream
     print(f"{name}: {len(batch) / (time.time() - began):.2f} batch requests a second")
     for tokens, streams in timed.items():
         waits = [1000 * (it.first_token_at - it.sent_at) for it in streams]
-        print(f"  {tokens} tokens: median {median(waits):.0f} ms, at most {max(waits):.0f}", flush=True)
+        print(
+            f"  {tokens} tokens: median {median(waits):.0f} ms, at most {max(waits):.0f}",
+            flush=True,
+        )
     return batch + [stream for streams in timed.values() for stream in streams]
 
 

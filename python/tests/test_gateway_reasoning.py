@@ -111,9 +111,11 @@ def test_a_turn_does_not_end_before_its_grammar_has_begun(fleet: Fleet) -> None:
     assert answer["finish_reason"] == "stop" and answer["message"]["content"] in ("yes", "no")
 
 
-def test_a_turn_may_end_in_its_reasoning_if_its_grammar_asks_for_nothing(fleet: Fleet) -> None:
+def test_a_turn_does_not_end_in_its_reasoning_though_its_content_may_be_empty(fleet: Fleet) -> None:
     body = QUESTION | {"max_tokens": 40, "structured_outputs": {"regex": "(yes)?"}}
-    assert choice(fleet.gateways[0].api, "chat/completions", body)["finish_reason"] == "stop"
+    assert choice(fleet.gateways[0].api, "chat/completions", body)["finish_reason"] == "length"
+    answer = choice(fleet.gateways[0].api, "chat/completions", body | {"logit_bias": {"4": 100}})
+    assert answer["finish_reason"] == "stop"
 
 
 def test_a_grammars_text_is_not_taken_for_reasoning(fleet: Fleet) -> None:
@@ -215,6 +217,14 @@ def test_a_call_that_begins_an_answer_is_held_to_its_grammar(fleet: Fleet) -> No
 def test_a_word_after_a_forced_call_in_the_reasoning_loses_nothing(fleet: Fleet) -> None:
     forced = tools() | {"tool_choice": "required"}
     assert echo(fleet, f"<think>Hm{CALL}Done", forced) == ("Hm", "Done", 1)
+
+
+def test_no_text_follows_a_call_that_takes_the_place_of_a_format(fleet: Fleet) -> None:
+    for kind in ["auto", "required"]:
+        fields = tools() | JSON_OBJECT | {"tool_choice": kind}
+        assert echo(fleet, f"<think>Hm</think>{CALL}", fields) == ("Hm", "", 1)
+        with pytest.raises(AssertionError, match="not whole JSON"):
+            echo(fleet, f"<think>Hm{CALL}Done", fields)
 
 
 def test_hidden_reasoning_is_no_content_where_none_was_expected(fleet: Fleet) -> None:

@@ -43,6 +43,9 @@ pub(crate) struct Body {
     pub(crate) offsets: Offsets,
     /// The reasoning has ended by its tag, or never began. Until then the engine holds no call to a grammar.
     pub(crate) has_grammar: bool,
+    leeway: Leeway,
+    /// Some content is more than whitespace.
+    has_text: bool,
     /// Content has gone out since the latest call. Whitespace alone is only a call's padding.
     has_content: bool,
     /// A call has been opened, if only in the reasoning. A closing tag is no content after that.
@@ -50,6 +53,19 @@ pub(crate) struct Body {
     /// A client's grammar allows either calls or content, so its content may quote an opener.
     is_exclusive: bool,
     budget: Budget,
+}
+
+/// What an answer may have if its grammar never began: only what is checked here in that grammar's place.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Leeway {
+    /// Only the engine can check a client's `grammar` or structural tag.
+    Nothing,
+    /// With a strict tool, calls may take the place of such a grammar.
+    OfferedCalls,
+    /// A call is forced, or the content has a [`Constraint`](crate::Constraint).
+    OfferedCallsAndContent,
+    /// The request constrains no more than its strict tools' arguments.
+    Anything,
 }
 
 enum State {
@@ -93,7 +109,7 @@ struct WholeCall<'a> {
 type Step = Result<Option<usize>, Error>;
 
 impl Body {
-    pub(crate) fn new(tools: Tools, is_exclusive: bool) -> Self {
+    pub(crate) fn new(leeway: Leeway, tools: Tools, is_exclusive: bool) -> Self {
         Self {
             tools,
             state: State::Content,
@@ -105,6 +121,8 @@ impl Body {
             held_end: 0,
             offsets: Offsets::default(),
             has_grammar: true,
+            leeway,
+            has_text: false,
             has_content: false,
             has_opened: false,
             is_exclusive,
@@ -157,6 +175,9 @@ impl Body {
                 _ => "it stops in the middle of a call, or a value quotes its format's tags",
             }));
         }
+        if end != End::Length && (self.has_text || self.calls == 0) {
+            self.admit(Leeway::OfferedCallsAndContent, "it has content")?;
+        }
         // What was cut off may have been the rest of a value.
         let has_sequel = !is_blank(&self.held) || (!self.is_in_call() && !unread.is_empty());
         if end != End::Length || !has_sequel {
@@ -173,6 +194,13 @@ impl Body {
             self.release_content(pieces);
         }
         Ok(())
+    }
+
+    fn admit(&self, needed: Leeway, what: &str) -> Result<(), Error> {
+        if self.has_grammar || self.leeway >= needed {
+            return Ok(());
+        }
+        Err(Error::new(format!("{what}, and never ended its reasoning, where its grammar begins")))
     }
 
     /// Whether a stop string within a section shows that the call before it was whole. After any
@@ -220,6 +248,7 @@ impl Body {
 
     fn push_content(&mut self, text: &str, pieces: &mut Pieces) {
         self.held.push_str(text);
+        self.has_text |= !is_blank(text);
         if !self.is_call_due && (self.has_content || !is_blank(text)) {
             self.has_content = true;
             self.release_content(pieces);
@@ -301,6 +330,10 @@ impl Body {
         pieces: &mut Pieces,
     ) -> Result<(), Error> {
         self.tools.admit(name, self.calls)?;
+        match self.tools.named(name) {
+            [] => self.admit(Leeway::Anything, "it calls a tool that is not offered")?,
+            _ => self.admit(Leeway::OfferedCalls, "it has a call")?,
+        }
         self.end_call(pieces);
         if !is_blank(&self.held) {
             self.release_content(pieces);

@@ -7,13 +7,13 @@
 use std::mem;
 use std::ops::Range;
 
-use crate::body::Body;
+use crate::body::{Body, Leeway};
 use crate::constraint::Constraint;
 use crate::formats::ReasoningFormat;
 use crate::offsets::Offsets;
 use crate::pattern::{Match, Text};
 use crate::pieces::{End, Error, Piece, Pieces};
-use crate::tools::Tools;
+use crate::tools::{Choice, Tools};
 
 /// What a request tells of its answer.
 #[derive(Clone, Default)]
@@ -98,12 +98,29 @@ impl Setup {
     pub fn is_all_content(&self) -> bool {
         self.reasoning.is_none() && self.tools.is_none()
     }
+
+    /// Whether a call can take the place of a grammar that never began.
+    pub fn may_call_before_its_grammar(&self) -> bool {
+        self.has_grammar && self.leeway() != Leeway::Nothing
+    }
+
+    fn leeway(&self) -> Leeway {
+        match &self.tools {
+            _ if !self.has_grammar => Leeway::Anything,
+            Some(tools) if tools.choice != Choice::Auto || self.constraint.is_some() => {
+                Leeway::OfferedCallsAndContent
+            }
+            Some(tools) if tools.has_a_strict_one() => Leeway::OfferedCalls,
+            _ => Leeway::Nothing,
+        }
+    }
 }
 
 impl Parser {
-    pub fn new(
-        Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint }: Setup,
-    ) -> Self {
+    pub fn new(setup: Setup) -> Self {
+        let leeway = setup.leeway();
+        let Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint } =
+            setup;
         Self {
             reasoning,
             has_grammar,
@@ -114,7 +131,7 @@ impl Parser {
             } else {
                 Phase::Body { is_in_doubt: false }
             },
-            body: tools.map(|tools| Body::new(tools, is_exclusive)),
+            body: tools.map(|tools| Body::new(leeway, tools, is_exclusive)),
             unread: String::new(),
             position: 0,
             offsets: Offsets::default(),
@@ -176,10 +193,11 @@ impl Parser {
     pub fn finish(&mut self, end: End, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
         let has_call = self.body.as_ref().is_some_and(Body::has_call);
-        let is_unfinished =
-            self.has_grammar && self.body.is_some() && matches!(self.phase, Phase::Reasoning);
+        let is_unfinished = self.has_grammar && matches!(self.phase, Phase::Reasoning);
         match (&self.constraint, end) {
-            (None, End::Stop) if is_unfinished => Err(Error::new("it ends in its reasoning")),
+            (_, End::Stop) | (None, End::StopString(_)) if is_unfinished => {
+                Err(Error::new("it ends in its reasoning"))
+            }
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
             (Some((constraint, content)), End::Stop) => constraint.check(content),
             (Some((constraint, content)), End::StopString(_)) => constraint
@@ -215,9 +233,8 @@ impl Parser {
         let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body { .. });
         self.read(end != End::Length || !may_be_call, pieces)?;
         if let Phase::Draft(draft) = &mut self.phase {
-            let is_likely =
-                draft.follows_reasoning || (draft.tag_length > 0 && self.is_reasoning_secret);
-            if end == End::Length && is_likely {
+            let is_secret = draft.tag_length > 0 && self.is_reasoning_secret;
+            if (end == End::Length && draft.follows_reasoning) || (end != End::Stop && is_secret) {
                 self.end_reasoning(pieces);
             } else {
                 let draft = mem::take(draft);

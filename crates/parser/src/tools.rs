@@ -35,16 +35,21 @@ pub struct Tool {
     pub(crate) is_strict: bool,
     /// Few of a request's tools are called, so each is read only then.
     schema: OnceLock<Option<Value>>,
+    may_have_a_pattern: OnceLock<bool>,
 }
 
 impl Tool {
     pub fn new(parameters: Option<Box<RawValue>>, is_strict: bool) -> Self {
-        Self { parameters, is_strict, schema: OnceLock::new() }
+        Self { parameters, is_strict, schema: OnceLock::new(), may_have_a_pattern: OnceLock::new() }
     }
 
     pub(crate) fn schema(&self) -> Result<&Value, Error> {
         let read = || serde_json::from_str(self.text()).ok();
         self.schema.get_or_init(read).as_ref().ok_or(Error::new("a tool's schema cannot be read"))
+    }
+
+    pub(crate) fn may_have_a_pattern(&self) -> bool {
+        *self.may_have_a_pattern.get_or_init(|| self.text().contains(r#""pattern""#))
     }
 
     fn text(&self) -> &str {
@@ -57,6 +62,10 @@ impl Tools {
     pub fn bytes_held(&self) -> usize {
         let tools = self.offered.values().flatten();
         tools.map(|it| size_of::<Tool>() + TREE_FACTOR * it.text().len()).sum()
+    }
+
+    pub(crate) fn has_a_strict_one(&self) -> bool {
+        self.offered.values().flatten().any(|it| it.is_strict)
     }
 
     pub(crate) fn named(&self, name: &str) -> &[Tool] {

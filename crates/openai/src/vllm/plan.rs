@@ -144,13 +144,14 @@ impl Parsers {
 
         // vLLM allows calls beside such a grammar only if it has put both in a structural tag.
         let constraint = match demands.grammar {
-            Some(Grammar::Content(constraint)) if !is_forced => Some(constraint),
+            Some(Grammar::Content(constraint)) => Some(constraint),
             _ => None,
         };
-        let is_exclusive = constraint.is_some();
+        let is_exclusive = constraint.is_some() && !is_forced;
         let has_content = !demands.continued.is_empty()
             && !REASONING_FORMATS.iter().any(|it| demands.continued.ends_with(it.end));
-        if has_content && reasoning.is_none() && matches!(constraint, Some(Constraint::Schema(_))) {
+        let is_json = is_exclusive && matches!(constraint, Some(Constraint::Schema(_)));
+        if has_content && reasoning.is_none() && is_json {
             let why = "`messages` ends with text to be continued, and a JSON format would start again after it. Leave one of them out.";
             return Err(Error::invalid(Some("messages"), why));
         }
@@ -265,7 +266,8 @@ impl Plan {
         let end = self.marks.reasoning_end.map_or(json!(tag), |it| json!(it.0));
         // The parser finds only calls with tags in the reasoning.
         let last_tag = tools.as_ref().map(|it| it.format.last_tag());
-        let call_end = last_tag.filter(|it| *has_grammar && it.starts_with('<'));
+        let call_end =
+            last_tag.filter(|it| self.setup.may_call_before_its_grammar() && it.starts_with('<'));
         // A call that is the answer's first token is no draft, unless the prompt has opened the reasoning.
         let may_call = tools
             .iter()
@@ -274,7 +276,7 @@ impl Plan {
         // vLLM's own parsers would not wait if the request had turned thinking off.
         Some(json!({"chat_template_kwargs": {
             "baton_reasoning_end": end, "baton_call_starts": call_starts, "baton_call_end": call_end,
-            "enable_thinking": true, "thinking": true,
+            "baton_needs_answer": has_grammar, "enable_thinking": true, "thinking": true,
         }}))
     }
 }

@@ -27,11 +27,12 @@ pub(crate) fn check_call(
     schema: &Value,
     arguments: &str,
     had_grammar: bool,
+    checks_formats: bool,
     budget: &mut Budget,
 ) -> Result<(), String> {
     let value =
         serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
-    let mut walk = Walk { had_grammar, ..Walk::new(schema, budget) };
+    let mut walk = Walk { had_grammar, checks_formats, ..Walk::new(schema, budget) };
     walk.validate(schema, &value).map_err(|it| it.to_string())
 }
 
@@ -147,7 +148,7 @@ impl<'a> Walk<'a> {
                 let verdict = self.search(rule.as_str().unwrap_or_default(), text)?;
                 verdict.or(self.had_grammar.then_some(true)).ok_or(Failure::NeedsGrammar)?
             }
-            ("format", Value::String(text)) if !self.had_grammar => {
+            ("format", Value::String(text)) if self.checks_formats => {
                 self.has_format(rule.as_str().unwrap_or_default(), text)?
             }
             ("minItems" | "maxItems", Value::Array(values)) => is_within(values.len()),

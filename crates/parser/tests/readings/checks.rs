@@ -144,3 +144,52 @@ fn a_strict_call_that_no_grammar_held_is_not_trusted_to_keep_its_format() {
     assert!(read(setup.clone(), &format!("Hm{call}")).ends_with('!'));
     assert!(read(setup, &format!("Hm</think>{call}")).ends_with(']'));
 }
+
+/// Its pattern's grammar can take the tags of the next argument for more of the string.
+#[test]
+fn a_format_beside_a_pattern_is_checked_between_tags() {
+    let schema = json!({"properties": {"p": {"pattern": "a"}, "x": {"format": "date"}}});
+    let setup = Setup { tools: Some(tools(QWEN, schema, true)), ..Setup::default() };
+    assert!(read(setup.clone(), &qwen("today")).ends_with('!'));
+    assert!(read(setup, &qwen("2024-02-29")).ends_with(']'));
+}
+
+fn awaiting_a_grammar(choice: Choice, is_strict: bool) -> Setup {
+    let tools = Some(Tools { choice, ..tools("hermes", json!({}), is_strict) });
+    reasoning(BeginsIn::Reasoning, Setup { tools, has_grammar: true, ..Setup::default() })
+}
+
+#[test]
+fn only_a_checked_call_takes_the_place_of_a_clients_grammar_that_never_began() {
+    let call = hermes("{}");
+    for (is_strict, text, shown) in [
+        (true, format!("a{call}\n"), "(a)[w {}]"),
+        (true, format!("a{call}b"), "(a)!"),
+        (true, format!(" {call}b"), "[w {}]b!"),
+        (false, format!("a{call}"), "(a)!"),
+        (false, format!("a</think>{call}b"), "(a)[w {}]b"),
+    ] {
+        assert_eq!(read(awaiting_a_grammar(Choice::Auto, is_strict), &text), shown, "{text}");
+    }
+}
+
+#[test]
+fn a_call_that_its_grammar_never_held_is_of_an_offered_tool() {
+    let text = format!("a{}", hermes("{}").replace("\"w\"", "\"zz\""));
+    for choice in [Choice::Required, Choice::Auto] {
+        assert_eq!(read(awaiting_a_grammar(choice, true), &text), "(a)!");
+    }
+    let free = Setup { has_grammar: false, ..awaiting_a_grammar(Choice::Auto, true) };
+    assert_eq!(read(free, &text), "(a)[zz {}]");
+}
+
+#[test]
+fn an_answer_that_ends_before_its_grammar_begins_is_an_error() {
+    let unchecked = Setup { tools: None, ..awaiting_a_grammar(Choice::Auto, false) };
+    let may_be_empty =
+        Setup { constraint: Some(Constraint::Regex("a*".into())), ..unchecked.clone() };
+    assert_eq!(read(may_be_empty, "a"), "(a)!");
+    assert_eq!(read(unchecked.clone(), "a"), "(a)!");
+    assert!(parse(unchecked.clone(), "a", End::StopString("x")).1.is_err());
+    assert!(parse(unchecked, "a", End::Length).1.is_ok());
+}

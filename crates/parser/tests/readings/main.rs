@@ -420,6 +420,15 @@ fn a_start_tag_that_nothing_ends_is_content_if_thinking_is_off() {
 }
 
 #[test]
+fn hidden_reasoning_that_is_cut_off_is_no_content() {
+    let setup = reasoning(BeginsIn::Body, Setup { is_reasoning_secret: true, ..Setup::default() });
+    for end in [End::StopString("b"), End::Length] {
+        let (pieces, result) = parse(setup.clone(), "<think>a", end);
+        assert_eq!(show(&pieces, &result), "(a)");
+    }
+}
+
+#[test]
 fn a_special_token_after_a_call_in_the_reasoning_is_no_content() {
     let mut parser = Parser::new(reasoning(BeginsIn::Reasoning, calling("hermes")));
     let pieces = &mut Vec::new();
@@ -472,7 +481,17 @@ fn long_runs_of_near_markup_are_read_once() {
 fn a_format_is_checked_in_a_call_that_no_grammar_held() {
     for (format, right, wrong) in [
         ("date", "2024-01-02", "2024-13-02"),
-        ("time", "23:59:60.5+01:00", "23:59:00"),
+        ("date", "2000-02-29", "2100-02-29"),
+        ("date", "2027-03-31", "2027-04-31"),
+        ("time", "23:59:59.5+01:00", "23:59:00"),
+        ("time", "00:59:60.5+01:00", "23:59:60.5+01:00"),
+        ("date-time", "2016-12-31T23:59:60Z", "2016-12-31T12:00:60Z"),
+        ("date-time", "2016-12-31T15:59:60-08:00", "2027-02-31T03:04:05Z"),
+        ("hostname", &"a".repeat(63), &"a".repeat(64)),
+        ("hostname", &["a"; 127].join("."), &["a"; 128].join(".")),
+        ("email", &("a".repeat(64) + "@b"), &("a".repeat(65) + "@b")),
+        ("uri", "http://u@[::1]:80/a", "http://a/[b]"),
+        ("uri-reference", "./1:b", "1:b"),
         ("date-time", "2024-01-02T03:04:05Z", "2024-01-02 03:04:05Z"),
         ("duration", "P1DT2M", "P1DT"),
         ("email", "a.b+c@x-y.example", "a..b@example"),
