@@ -22,6 +22,7 @@ These are on the simulator's clock, with one run for each seed. Before is 554027
 There are two costs. `peak`'s long prompts were worse with each seed: 97.25, 99.72 and 98.23% good, from 97.80, 100 and 99.12. And the fleet with zones that is past its limit lost 1.2 points.
 
 In the last three rows, 0.05, 1.0 and 10.1% of page bytes crossed zones, where 0.13, 1.2 and 9.4% had. So the fix does not help that last fleet. We suppose that its crossings are of prompts that have a cache, whose price has not changed.
+At `--rate 112`, at b4292b3e, that fleet is 99.92% good and 3.5% cross. So it passes Z1's 5% somewhere between those rates, at about its limit.
 
 ## Why the agents' trace gets more `busy` on real processes
 
