@@ -9,7 +9,8 @@
 **Cause.** We took away one of batch work's freedoms at a time. With no say in roles, 107 were still refused, and with no prompts at busy prefill workers, 120. With no place in the steps of interactive streams, 24 were.
 Full steps take those streams from 32 ms a token to 46, so more of them run at once. A worker can take its time back from batch streams, but not from those.
 
-**Fix.** Once interactive prompts have queued for 0.3 s on a worker, or it has refused one, batch work there slows no interactive stream for 20 s.
+**Fix.** Once interactive prompts have queued for 0.3 s on a worker, or it has had no time for one, batch streams beside interactive ones get only a 32nd of the spare time there, for 20 s.
+At first they got none, and seed 1006000000057 then had one wait for 10 s with no cause.
 
 | When batch streams sit out | Refused, with seeds 6101 to 6103 | Batch tokens a second | … beside `peak` at load 1 |
 |---|---|---|---|
@@ -17,7 +18,10 @@ Full steps take those streams from 32 ms a token to 46, so more of them run at o
 | While interactive streams fill 35 ms of a step | 177 | 6,200 | 14,888 |
 | For 20 s after any interactive prompt | 13 | 900 | 26,198 |
 | For 9 s after a queue of 0.3 s | 77; 82; 82 | 3,900 to 4,400 | 25,652 |
-| **For 20 s after one** | 3; 10; 22 | 480 to 930 | 25,652 |
+| For 20 s after one | 3; 10; 22 | 480 to 930 | 25,652 |
+| **… but for a 32nd of the time** | 106; 11; 33 | 990 to 1,800 | 25,652 |
+
+With seeds 6104 to 6106 the last row had 11, 11 and 4 refused. We did not trace why 6101 gained nothing.
 
 **Cost.** Beside bursty traffic that is near a fleet's limit, batch work gets about a tenth of what it did.
 
