@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use baton_gateway::shell::Dispatcher;
 use baton_gateway::{Code, Error, Maker, Terms};
-use baton_protocol::Tenant;
+use baton_protocol::{Account, Tenant, Weight};
 use baton_usage::UsageLog;
 use http::request::Parts;
 use http::{HeaderName, Method};
@@ -50,6 +50,7 @@ pub(crate) struct Api {
 pub(crate) struct Call {
     /// None if it has no valid key, or needs none.
     pub(crate) tenant: Option<Tenant>,
+    weight: Weight,
     id: String,
     /// Its errors have the shape that Anthropic's clients read.
     is_anthropics: bool,
@@ -73,6 +74,7 @@ impl Api {
         // With no keys configured, a health check would otherwise pass for the tenant with no key.
         let needs_key = head.uri.path().starts_with("/v1/") || head.uri.path() == TOKENIZE;
         let payer = tenant.as_ref().ok().map(|it| it.0).filter(|_| needs_key);
+        let weight = tenant.as_ref().map(|it| it.1.weight).unwrap_or_default();
         let made_up = || self.maker.make_up(payer.unwrap_or(Tenant([0; 16])), rand::random());
         let id = headers::request_id(&head.headers, self.id_header.as_ref());
         let route =
@@ -80,7 +82,7 @@ impl Api {
         let id = id.ok().flatten().unwrap_or_else(made_up);
         let is_anthropics =
             head.uri.path().starts_with(MESSAGES) || head.headers.contains_key("anthropic-version");
-        Call { tenant: payer, id, is_anthropics, route }
+        Call { tenant: payer, weight, id, is_anthropics, route }
     }
 
     fn find_route(
@@ -163,6 +165,11 @@ impl Call {
 
     pub(crate) fn is_cancel(&self) -> bool {
         matches!(self.route, Ok(Route::Cancel(_)))
+    }
+
+    /// Whose time its connection takes.
+    pub(crate) fn account(&self) -> Option<Account> {
+        self.payer().map(|it| Account { weight: self.weight, ..Account::ordinary(it) })
     }
 
     /// Who pays for its HTTP/2 stream. A tenant's cancels have an account of their own, so that it

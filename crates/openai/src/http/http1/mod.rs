@@ -1,5 +1,6 @@
 //! HTTP/1.1, by hyper.
 
+mod in_turns;
 mod response;
 mod shared_io;
 
@@ -16,9 +17,10 @@ use hyper::body::{Body, Incoming};
 use hyper::{server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 
+use self::in_turns::InTurns;
 use self::response::ResponseBody;
 use self::shared_io::SharedIo;
-use super::{BUFFER_BYTES_MAX, CLIENT_SILENCE_MAX, Io, pause};
+use super::{BUFFER_BYTES_MAX, CLIENT_SILENCE_MAX, Io, Reader, pause};
 use crate::limits::Connection;
 use crate::routes::Api;
 use crate::{body, headers};
@@ -30,8 +32,10 @@ pub(super) async fn serve(
     io: impl Io,
     connection: Arc<Connection>,
     api: Arc<Api>,
+    reader: Reader,
 ) -> hyper::Result<()> {
-    let (io, connection, api) = (&SharedIo::new(io), &connection, &api);
+    let (io, connection, api) =
+        (&SharedIo::new(InTurns::new(io, reader.clone())), &connection, &api);
     let (is_http10, discarding) = (AtomicBool::new(false), &Mutex::new(None));
     let has_had_request = AtomicBool::new(false);
     let respond = |request: Request<Incoming>| {
@@ -49,9 +53,13 @@ pub(super) async fn serve(
         );
         let delay = connection.count_request(call.tenant);
         let expects_continue = headers::expects_continue(&head.headers);
+        reader.note_request(call.account());
+        let turn = poll_fn(|context| reader.poll_turn(context));
         Box::pin(async move {
             let is_cancel = call.is_cancel();
             let respond = async {
+                // One read may have brought hundreds of requests.
+                turn.await;
                 if api.takes_quick_refusal(&call, is_kept) && body::discard_so_far(&mut body) {
                     return api.refuse_at_once(call);
                 }
