@@ -1,10 +1,12 @@
 //! The models that clients may ask for, and which of them a body names.
 
 use std::fmt;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use baton_gateway::{Code, Error};
 use baton_runtime::Mutex;
+use rustc_hash::FxBuildHasher;
 use serde::Deserializer as _;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 
@@ -15,6 +17,9 @@ use crate::dialect::{Text, mended};
 
 /// Most clients name the model first. It is looked for in this much before the whole body is read.
 const FIRST_BYTES: usize = 512;
+
+/// A guess looks at so many fields with that name. A tool's schema may have some.
+const GUESSES_MAX: usize = 32;
 
 const NOT_READY: Error = Code::Unavailable
     .because("No worker or no renderer of this model has answered yet. Try again later.");
@@ -32,6 +37,17 @@ pub struct CatalogEntry {
     pub is_default: bool,
     /// `/v1/models` has it.
     pub is_listed: bool,
+}
+
+/// Tells a tenant's requests for one model from its others, in its limits. The default is for a request
+/// whose model is not known, or is the only one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct ModelKey(u64);
+
+impl ModelKey {
+    pub(crate) fn of(name: &str) -> Self {
+        Self(FxBuildHasher.hash_one(name))
+    }
 }
 
 /// The catalog at one instant.
@@ -78,6 +94,25 @@ impl Listing {
 
     pub(crate) fn choose(&self, body: &[u8]) -> Result<&CatalogEntry, Error> {
         self.resolve(&named_in(&mended(body)).map_err(|error| malformed("a request", error))?)
+    }
+
+    pub(crate) fn has_several(&self) -> bool {
+        self.entries.len() > 1
+    }
+
+    /// Guesses the model without parsing the body. A wrong guess harms only the tenant that sent it.
+    pub(crate) fn guess(&self, body: &[u8]) -> ModelKey {
+        const NAME: &[u8] = br#""model""#;
+        if !self.has_several() {
+            return ModelKey::default();
+        }
+        let named = memchr::memmem::find_iter(body, NAME).take(GUESSES_MAX).find_map(|at| {
+            let rest = &body[at + NAME.len()..body.len().min(at + FIRST_BYTES)];
+            let value = rest.trim_ascii_start().strip_prefix(b":")?;
+            let name = serde_json::Deserializer::from_slice(value).into_iter::<String>().next()?;
+            self.find(&name.ok()?).ok()
+        });
+        named.or_else(|| self.resolve("").ok()).map(|it| ModelKey::of(&it.name)).unwrap_or_default()
     }
 
     fn resolve(&self, name: &str) -> Result<&CatalogEntry, Error> {
@@ -139,6 +174,16 @@ mod tests {
             is_listed: true,
         };
         Listing { entries: ["a", "b"].map(entry).into(), is_complete: true }
+    }
+
+    #[test]
+    fn a_guess_passes_over_a_schemas_field_and_quoted_text() {
+        for (body, model) in [
+            (r#"{"x": {"model": {}}, "y": "\"model\": \"a\"", "model" : "\u0062"}"#, "b"),
+            (r#"{"required": ["model"]}"#, "a"),
+        ] {
+            assert_eq!(listing("a").guess(body.as_bytes()), ModelKey::of(model), "{body}");
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! A request is parsed and admitted once it has a permit, and every few rounds of the run queue give out one batch
 //! of permits. So a cancel finds the run queue short, however many prompts have come. Tenants share the permits
 //! by deficit round robin, and one whose requests wait too long has its next ones refused unread.
+//! A tenant's models take turns at its permits, and each is behind by itself.
 //! Batch requests get only the permits that interactive ones leave.
 //!
 //! A tenant's resumes go before its new requests, and may wait far longer, since all of a lost gateway's come
@@ -24,6 +25,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
+
+use crate::catalog::ModelKey;
 
 /// Bodies of this size in all take a millisecond or two to parse, hash and send on.
 const BYTES_PER_BATCH: usize = 128 << 10;
@@ -72,8 +75,8 @@ struct Queues {
     order: PerClass<VecDeque<Party>>,
     /// Of the current batch, which lasts until it is used up. So an idle thread seldom makes anyone wait.
     bytes_given: usize,
-    /// The parties that have been refused lately, each with when it last was.
-    refused_at: FxHashMap<Party, Instant>,
+    /// The lines that have been refused lately, each with when it last was.
+    refused_at: FxHashMap<Line, Instant>,
     /// What the current round has left.
     quick_refusals: QuickRefusals,
 }
@@ -92,6 +95,19 @@ pub(crate) enum Party {
     /// While any of these waits, the same account's new requests get no turn.
     Resumes(Account),
     Refusals,
+}
+
+/// A party's requests for one model.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Line {
+    pub(crate) party: Party,
+    pub(crate) model: ModelKey,
+}
+
+impl From<Party> for Line {
+    fn from(party: Party) -> Self {
+        Self { party, model: ModelKey::default() }
+    }
 }
 
 /// How long a request may wait for one step, and what its client is told after that.
@@ -130,9 +146,30 @@ impl Party {
 
 #[derive(Default)]
 struct Queue {
-    waiters: VecDeque<Waiter>,
+    /// By model, in the order of their turns. None is empty.
+    lines: VecDeque<(ModelKey, VecDeque<Waiter>)>,
     /// What is left to pay for its last permit. Each pass of the parties pays for `REQUEST_BYTES`.
     bytes_owed: usize,
+}
+
+impl Queue {
+    fn len(&self) -> usize {
+        self.lines.iter().map(|(_, waiters)| waiters.len()).sum()
+    }
+
+    fn push(&mut self, model: ModelKey, waiter: Waiter) {
+        match self.lines.iter_mut().find(|it| it.0 == model) {
+            Some((_, waiters)) => waiters.push_back(waiter),
+            None => self.lines.push_back((model, [waiter].into())),
+        }
+    }
+
+    fn pop(&mut self) -> Option<Waiter> {
+        let (model, mut waiters) = self.lines.pop_front()?;
+        let waiter = waiters.pop_front();
+        self.lines.extend((!waiters.is_empty()).then_some((model, waiters)));
+        waiter
+    }
 }
 
 struct Waiter {
@@ -156,15 +193,21 @@ impl ParseQueue {
         }
     }
 
-    /// Whether a party's next request is to be refused, before its body is read.
-    pub(crate) fn is_behind(&self, party: Party) -> bool {
-        self.queues.lock().is_behind(party, Instant::now())
+    /// Whether a line's next request is to be refused, before its body is parsed.
+    pub(crate) fn is_behind(&self, line: impl Into<Line>) -> bool {
+        let Line { party, model } = line.into();
+        self.queues.lock().is_behind(party, Some(model), Instant::now())
+    }
+
+    /// Likewise, for any of a party's lines.
+    pub(crate) fn is_any_behind(&self, party: Party) -> bool {
+        self.queues.lock().is_behind(party, None, Instant::now())
     }
 
     /// Returns once a request with a body of that size has its permit.
-    pub(crate) async fn wait(&self, party: Party, body_bytes: usize) -> Result<(), Error> {
+    pub(crate) async fn wait(&self, line: impl Into<Line>, body_bytes: usize) -> Result<(), Error> {
         let bytes = (REQUEST_BYTES + body_bytes).min(BYTES_PER_BATCH);
-        self.wait_as(party, bytes).await
+        self.wait_as(line.into(), bytes).await
     }
 
     /// Whether a request that came now would have to wait.
@@ -174,60 +217,65 @@ impl ParseQueue {
 
     /// As [`ParseQueue::wait`], for a request that only its body shows to be batch. Its refusal takes one of
     /// its party's permits, so that a flood which is too large even to read is still refused unread.
-    pub(crate) async fn wait_as_batch(&self, party: Party, body_bytes: usize) -> Result<(), Error> {
-        let account = party.account().expect("a request has one");
-        let batch = Party::New(Account { class: Class::Batch, ..account });
+    pub(crate) async fn wait_as_batch(&self, line: Line, body_bytes: usize) -> Result<(), Error> {
+        let account = line.party.account().expect("a request has one");
+        let batch = Line { party: Party::New(Account { class: Class::Batch, ..account }), ..line };
         if !self.is_behind(batch) {
             return self.wait(batch, body_bytes).await;
         }
-        self.wait(party, body_bytes / READS_PER_PARSE).await?;
+        self.wait(line, body_bytes / READS_PER_PARSE).await?;
         Err(Error::busy(Class::Batch))
     }
 
     /// Returns when a client may be told `busy`.
     pub(crate) async fn wait_to_refuse(&self) {
-        _ = self.wait_as(Party::Refusals, REQUEST_BYTES).await;
+        _ = self.wait_as(Party::Refusals.into(), REQUEST_BYTES).await;
     }
 
     /// Whether a party that is behind is to be refused at once. `is_kept`: the connection has had a request before.
     pub(crate) fn take_quick_refusal(&self, party: Party, is_kept: bool) -> bool {
         let Queues { by_party, quick_refusals, .. } = &mut *self.queues.lock();
-        let waiting = |party| by_party.get(&party).map_or(0, |it| it.waiters.len());
+        let waiting = |party| by_party.get(&party).map_or(0, Queue::len);
         let left = if is_kept { &mut quick_refusals.on_kept } else { &mut quick_refusals.on_new };
         let is_quick = *left > 0 && waiting(party) + waiting(Party::Refusals) >= WAITERS_MAX;
         *left -= usize::from(is_quick);
         is_quick
     }
 
-    async fn wait_as(&self, party: Party, bytes: usize) -> Result<(), Error> {
-        let Some(permit) = self.queues.lock().join(party, bytes) else { return Ok(()) };
+    async fn wait_as(&self, line: Line, bytes: usize) -> Result<(), Error> {
+        let Some(permit) = self.queues.lock().join(line, bytes) else { return Ok(()) };
         self.has_waiters.notify_one();
-        party.wait_limit(Duration::ZERO).apply(permit).await?.map_err(|_| Error::STOPPING)
+        line.party.wait_limit(Duration::ZERO).apply(permit).await?.map_err(|_| Error::STOPPING)
     }
 }
 
 impl Queues {
-    fn is_behind(&mut self, party: Party, now: Instant) -> bool {
-        let Some(Queue { waiters, .. }) = self.by_party.get(&party) else { return false };
+    fn is_behind(&mut self, party: Party, model: Option<ModelKey>, now: Instant) -> bool {
+        let Some(Queue { lines, .. }) = self.by_party.get(&party) else { return false };
         let is_recent = |time: &Instant| now <= *time + DELAY_MAX;
-        let room = match party {
-            Party::New(_) if self.refused_at.get(&party).is_some_and(is_recent) => {
-                WAITERS_IN_OVERLOAD
-            }
-            Party::New(_) => WAITERS_MAX,
-            Party::Resumes(_) => return waiters.len() >= RESUMES_MAX,
-            Party::Refusals => usize::MAX,
+        let is_late = |&&(model, ref waiters): &&(_, VecDeque<Waiter>)| {
+            let room = match party {
+                Party::New(_)
+                    if self.refused_at.get(&Line { party, model }).is_some_and(is_recent) =>
+                {
+                    WAITERS_IN_OVERLOAD
+                }
+                Party::New(_) => WAITERS_MAX,
+                Party::Resumes(_) => return waiters.len() >= RESUMES_MAX,
+                Party::Refusals => usize::MAX,
+            };
+            waiters.len() > room / self.order[party.class()].len()
+                || waiters.front().is_some_and(|oldest| !is_recent(&oldest.since))
         };
-        let is_behind = waiters.len() > room / self.order[party.class()].len()
-            || waiters.front().is_some_and(|oldest| !is_recent(&oldest.since));
-        if is_behind {
+        let late = lines.iter().filter(|it| model.is_none_or(|model| model == it.0)).find(is_late);
+        if let Some(&(model, _)) = late {
             if self.refused_at.len() == self.refused_at.capacity() {
                 self.refused_at.retain(|_, time| is_recent(time));
                 self.refused_at.reserve(self.refused_at.len());
             }
-            self.refused_at.insert(party, now);
+            self.refused_at.insert(Line { party, model }, now);
         }
-        is_behind
+        late.is_some()
     }
 
     fn is_used_up(&self) -> bool {
@@ -235,7 +283,8 @@ impl Queues {
     }
 
     /// `None` if it has its permit at once.
-    fn join(&mut self, party: Party, bytes: usize) -> Option<oneshot::Receiver<()>> {
+    fn join(&mut self, line: impl Into<Line>, bytes: usize) -> Option<oneshot::Receiver<()>> {
+        let Line { party, model } = line.into();
         if !self.is_used_up() {
             self.bytes_given += bytes;
             return None;
@@ -245,7 +294,7 @@ impl Queues {
             Queue::default()
         });
         let (permit, receiver) = oneshot::channel();
-        queue.waiters.push_back(Waiter { since: Instant::now(), bytes, permit });
+        queue.push(model, Waiter { since: Instant::now(), bytes, permit });
         Some(receiver)
     }
 
@@ -263,7 +312,7 @@ impl Queues {
             let queue = self.by_party.get_mut(&party).expect("it is in the order");
             queue.bytes_owed = queue.bytes_owed.saturating_sub(REQUEST_BYTES);
             while queue.bytes_owed < REQUEST_BYTES && self.bytes_given < BYTES_PER_BATCH {
-                let Some(Waiter { bytes, permit, .. }) = queue.waiters.pop_front() else {
+                let Some(Waiter { bytes, permit, .. }) = queue.pop() else {
                     self.by_party.remove(&party);
                     continue 'parties;
                 };
@@ -295,13 +344,13 @@ mod tests {
     /// They have all asked, and no batch has been given out but the first.
     async fn ask(
         queue: &Arc<ParseQueue>,
-        party: Party,
+        line: impl Into<Line>,
         bytes: usize,
         count: usize,
     ) -> JoinSet<Result<(), Error>> {
-        let mut requests = JoinSet::new();
+        let (line @ Line { party, .. }, mut requests) = (line.into(), JoinSet::new());
         for queue in std::iter::repeat_n(queue.clone(), count) {
-            requests.spawn(async move { queue.wait(party, bytes).await });
+            requests.spawn(async move { queue.wait(line, bytes).await });
         }
         while requests.len() > waiting(queue, party) {
             yield_now().await;
@@ -327,7 +376,7 @@ mod tests {
     }
 
     fn waiting(queue: &ParseQueue, party: Party) -> usize {
-        queue.queues.lock().by_party.get(&party).map_or(0, |queue| queue.waiters.len())
+        queue.queues.lock().by_party.get(&party).map_or(0, Queue::len)
     }
 
     #[tokio::test(start_paused = true)]
@@ -353,6 +402,20 @@ mod tests {
         let _short = ask(&queue, MODEST, 0, 100).await;
         (0..4).for_each(|_| queue.queues.lock().give_permits());
         assert_eq!([HOG, MODEST].map(|it| 100 - waiting(&queue, it)), [8, 64]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenants_models_share_its_permits_and_only_a_flooded_one_is_behind() {
+        let queue = Arc::<ParseQueue>::default();
+        let [a, b] = ["a", "b"].map(|it| Line { party: HOG, model: ModelKey::of(it) });
+        let _flood = ask(&queue, a, 0, 1032).await;
+        advance(2 * DELAY_MAX).await;
+        let few = queue.queues.lock().join(b, REQUEST_BYTES).unwrap();
+        let _others = ask(&queue, MODEST, 0, 100).await;
+        assert_eq!([a, b].map(|it| queue.is_behind(it)), [true, false]);
+        queue.queues.lock().give_permits();
+        assert!(!few.is_empty(), "it waits behind the flood");
+        assert_eq!(waiting(&queue, MODEST), 100 - 16);
     }
 
     #[tokio::test(start_paused = true)]

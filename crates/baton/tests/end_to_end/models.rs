@@ -199,32 +199,24 @@ fn up_refuses_models_that_do_not_add_up() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "one model's streams kept out another's")]
-    fn a_tenant_whose_connections_are_all_for_one_model_may_open_more_for_another() {
-        let members = NamedTempFile::new().unwrap();
-        let [[ap, ad], [bp, bd]] = ["a", "b"].map(|name| {
-            ["prefill", "decode"].map(|role| {
-                Lone::start(&format!("{role} --name {name}-{role} --served-model-name {name}"))
-            })
-        });
-        list(
-            &members,
-            &[("a-prefill", &ap), ("a-decode", &ad), ("b-prefill", &bp), ("b-decode", &bd)],
+#[test]
+fn a_tenant_whose_connections_are_all_for_one_model_may_open_more_for_another() {
+    let members = NamedTempFile::new().unwrap();
+    let [[ap, ad], [bp, bd]] = ["a", "b"].map(|name| {
+        ["prefill", "decode"].map(|role| {
+            Lone::start(&format!("{role} --name {name}-{role} --served-model-name {name}"))
+        })
+    });
+    list(&members, &[("a-prefill", &ap), ("a-decode", &ad), ("b-prefill", &bp), ("b-decode", &bd)]);
+    let node =
+        Lone::start(&format!("gateway --memory-mib 16 --members {}", members.path().display()));
+    let api = node.ready_api();
+    let [_flood, others] = [("a", 200), ("b", 60)].map(|(model, streams)| {
+        wait_until_served(&node, model);
+        let sent = Vec::from_iter(
+            (0..streams).map(|_| api.send(&Chat::new(1, ENDLESS).of_model(model, 0))),
         );
-        let node =
-            Lone::start(&format!("gateway --memory-mib 16 --members {}", members.path().display()));
-        let api = node.ready_api();
-        let [_flood, others] = [("a", 200), ("b", 60)].map(|(model, streams)| {
-            wait_until_served(&node, model);
-            let sent = Vec::from_iter(
-                (0..streams).map(|_| api.send(&Chat::new(1, ENDLESS).of_model(model, 0))),
-            );
-            Vec::from_iter(sent.into_iter().map(|it| it.reply()))
-        });
-        assert!(others.iter().all(|it| it.status == 200), "one model's streams kept out another's");
-    }
+        Vec::from_iter(sent.into_iter().map(|it| it.reply()))
+    });
+    assert!(others.iter().all(|it| it.status == 200), "one model's streams kept out another's");
 }

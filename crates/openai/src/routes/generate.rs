@@ -19,6 +19,7 @@ use super::response::{Response, json, typed};
 use crate::Model;
 use crate::answer::{Answer, EVENT_BYTES, LOGPROB_BYTES_PER_WRITE_MAX, Renderer, Shared};
 use crate::body::{self, RequestBody};
+use crate::catalog::ModelKey;
 use crate::content::Content;
 use crate::detokenizer::Spelling;
 use crate::dialect::{Ask, Choices, Dialect, Envelope, Framing, LogprobTable, Place};
@@ -54,7 +55,7 @@ impl Api {
                     return Err(error);
                 }
             };
-            match Self::begin(opened, head.tenant, connection).await {
+            match Self::begin(opened, head.sender(), connection).await {
                 Err(Error { render_at: time @ Some(_), .. })
                     if time != head.render_at && head.kept_body.is_some() =>
                 {
@@ -102,13 +103,13 @@ impl Api {
 
     async fn begin(
         (mut answer, framing, held): (Box<Answer>, Framing, Option<Lease>),
-        tenant: Tenant,
+        (tenant, model): (Tenant, ModelKey),
         connection: &Connection,
     ) -> Result<Response, Error> {
         // The status line waits, so that an early failure gets a true status code.
         answer.status().await?;
         if framing == Framing::Whole {
-            let lease = connection.memory().lease(Some(tenant), WHOLE_ANSWER_BYTES).ok();
+            let lease = connection.memory().lease_for(Some(tenant), model, WHOLE_ANSWER_BYTES).ok();
             let bytes = if lease.is_some() { WHOLE_ANSWER_BYTES } else { EVENT_BYTES };
             let content = Content::answer(answer.render_start(bytes).await?, *answer, lease);
             return Ok(typed("application/json", content));
@@ -141,7 +142,7 @@ impl Api {
             .sampling
             .opaque
             .as_ref()
-            .map(|it| connection.memory().lease(Some(tenant), it.len()));
+            .map(|it| connection.memory().lease_for(Some(tenant), head.model_key, it.len()));
         let (held, serving) = (held.transpose()?, connection.serve(tenant)?);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let class = head.terms.class.max(ask.tier.unwrap_or_default());
@@ -211,7 +212,7 @@ impl Api {
         let names = size_of::<BlockHash>() * chat.prompt.tokens().len() / BLOCK_TOKENS;
         let logprobs = if plan.logprobs.is_some() { LOGPROB_BYTES_PER_WRITE_MAX } else { 0 };
         let bytes = count * plan.bytes_held() + (count - 1) * names + logprobs;
-        let lease = connection.memory().lease(Some(chat.tenant), bytes)?;
+        let lease = connection.memory().lease_for(Some(chat.tenant), head.model_key, bytes)?;
         let wanted = repeat_n(&plan.logprobs, count).flatten();
         let tables = wanted.map(|it| LogprobTable::new(it.clone(), model.vocabulary.clone()));
         let choices = Choices::new(count, head.resume_after.clone(), tables.collect())?;

@@ -6,15 +6,18 @@ use std::time::Duration;
 use baton_gateway::shell::traces::Parent;
 use baton_gateway::{Error, Terms};
 use baton_protocol::{BodyDigest, LocalTime, Tenant};
+use baton_runtime::Mutex;
+use bytes::Bytes;
 use http::Version;
 use http::request::Parts;
 use tokio::time::Instant;
 
 use crate::body::Buffer;
+use crate::catalog::ModelKey;
 use crate::dialect::{Dialect, Framing, Places};
 use crate::headers;
 use crate::limits::{Lease, Serving};
-use crate::parse_queue::{Party, WaitLimit};
+use crate::parse_queue::{Line, Party, WaitLimit};
 
 /// The headers of a request for text.
 pub(super) struct Generate {
@@ -24,6 +27,7 @@ pub(super) struct Generate {
     pub(super) terms: Terms,
     /// Known once its body has been read.
     pub(super) model: Option<Arc<str>>,
+    pub(super) model_key: ModelKey,
     /// Known once its body has been parsed, or has been read and refused.
     pub(super) digest: Option<BodyDigest>,
     pub(super) has_new_id: bool,
@@ -38,6 +42,12 @@ pub(super) struct Generate {
     pub(super) is_multiplexed: bool,
     /// Its tenant had too many requests waiting, so its body is not to be read.
     pub(super) is_refused: bool,
+    /// Its tenant had too many for one of several models.
+    pub(super) may_be_refused: bool,
+    /// What was taken from its body to see which model it is for.
+    pub(super) first_chunk: Bytes,
+    /// Its HTTP/2 stream's.
+    pub(super) deposit: Option<Arc<Mutex<Lease>>>,
     /// Keeps its connection from counting as idle while its body is read and parsed.
     pub(super) serving: Option<Serving>,
     /// A body whose template has read the clock, and which may have an answer already.
@@ -54,6 +64,14 @@ impl Generate {
     pub(super) fn party(&self) -> Party {
         let account = self.terms.account_of(self.tenant);
         if self.resume_after.is_some() { Party::Resumes(account) } else { Party::New(account) }
+    }
+
+    pub(super) fn line(&self) -> Line {
+        Line { party: self.party(), model: self.model_key }
+    }
+
+    pub(super) fn sender(&self) -> (Tenant, ModelKey) {
+        (self.tenant, self.model_key)
     }
 
     pub(super) fn wait_limit(&self) -> WaitLimit {
@@ -75,6 +93,7 @@ impl Generate {
             tenant,
             terms,
             model: None,
+            model_key: ModelKey::default(),
             digest: None,
             has_new_id: id.is_none(),
             announced_bytes: headers::content_length(&head.headers).unwrap_or(0),
@@ -86,6 +105,9 @@ impl Generate {
             stream_framing: if accepts_events { Framing::IdLines } else { Framing::IdFields },
             is_multiplexed: head.version == Version::HTTP_2,
             is_refused: false,
+            may_be_refused: false,
+            first_chunk: Bytes::new(),
+            deposit: None,
             serving: None,
             kept_body: None,
             render_at: None,

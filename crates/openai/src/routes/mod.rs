@@ -1,6 +1,7 @@
 //! The routes. [`Api::route`] keeps what it needs of a request's head, and [`Api::respond`] does the rest.
 
 mod about;
+mod by_model;
 mod cancel;
 mod generate;
 mod head;
@@ -98,7 +99,7 @@ impl Api {
         if let (&Method::POST, Some(dialect)) = (&head.method, dialect) {
             let mut generate = Generate::of(dialect, head, tenant, id?);
             if let Ok(head) = &mut generate {
-                head.is_refused = self.parse_queue.is_behind(head.party());
+                self.screen(head);
             }
             return Ok(Route::Generate(generate));
         }

@@ -1,5 +1,6 @@
 //! Reads a body and turns it into a prompt, while listening for its cancel.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,7 +114,10 @@ impl Api {
         let mut lease = connection.memory().lease(Some(head.tenant), 0)?;
         head.serving = Some(connection.serve(head.tenant)?);
         let limit = self.catalog.listing().body_limit();
-        Ok((Arc::new(body::read(body, head.announced_bytes, limit, &mut lease).await?), lease))
+        let first = mem::take(&mut head.first_chunk);
+        let bytes = body::read(first, body, head.announced_bytes, limit, &mut lease).await?;
+        self.count_under_model(head, &bytes, &mut lease)?;
+        Ok((Arc::new(bytes), lease))
     }
 
     /// Waits for the permit to parse a body that has been read, or to refuse it.
@@ -128,9 +132,9 @@ impl Api {
                     && self.parse_queue.is_used_up()
                     && seems_batch(&read.0) =>
             {
-                self.parse_queue.wait_as_batch(head.party(), read.0.len()).await.map(|()| read)
+                self.parse_queue.wait_as_batch(head.line(), read.0.len()).await.map(|()| read)
             }
-            Ok(read) => self.parse_queue.wait(head.party(), read.0.len()).await.map(|()| read),
+            Ok(read) => self.parse_queue.wait(head.line(), read.0.len()).await.map(|()| read),
             refused => refused,
         };
         // On HTTP/2 a refusal costs little, and each connection has only so long to be read.
@@ -152,7 +156,7 @@ impl Api {
             None => {
                 let (length, bytes) = (bytes.len(), bytes.clone());
                 let choose = move || listing.choose(&bytes).cloned();
-                self.parsers.run(head.tenant, head.wait_limit(), length, choose).await??
+                self.parsers.run(head.sender(), head.wait_limit(), length, choose).await??
             }
         };
         head.model = Some(entry.name.clone());
@@ -182,7 +186,7 @@ impl Api {
             let (ask, prompt) = dialect.parse(&model, &encoder, &mended(&bytes))?;
             Ok(Parsed::new(model, ask, prompt, BodyDigest::of(dialect.route(), &bytes)))
         };
-        self.parsers.run(tenant, head.wait_limit(), length, parse).await?
+        self.parsers.run(head.sender(), head.wait_limit(), length, parse).await?
     }
 
     /// Has vLLM turn the body into tokens.
@@ -208,7 +212,7 @@ impl Api {
             )
         };
         let (draft, body, (vllm, bytes, lease)) =
-            self.parsers.run(tenant, head.wait_limit(), length, draft).await?;
+            self.parsers.run(head.sender(), head.wait_limit(), length, draft).await?;
 
         let mut draft = draft?;
         draft.render_at = head.render_at;
@@ -223,7 +227,8 @@ impl Api {
             let kept = (time.is_some() && !has_new_id).then_some((bytes, lease));
             Ok::<_, Error>((Parsed { plan, ..Parsed::new(model, ask, prompt, body) }, kept))
         };
-        let (parsed, kept) = self.parsers.run(tenant, head.wait_limit(), length, parse).await??;
+        let (parsed, kept) =
+            self.parsers.run(head.sender(), head.wait_limit(), length, parse).await??;
         head.kept_body = kept;
         Ok(parsed)
     }

@@ -42,7 +42,7 @@ impl Api {
                 )
             };
             let (draft, digest, mut lease) =
-                self.parsers.run(head.tenant, head.wait_limit(), length, draft).await?;
+                self.parsers.run(head.sender(), head.wait_limit(), length, draft).await?;
             let tokens = vllm.render(head.tenant, head.wait_limit(), digest, &mut draft?).await?;
             lease.grow(tokens.len())?;
             Ok(typed("application/json", Content::leased(tokens.into(), lease)))

@@ -47,7 +47,7 @@ pub(super) async fn serve(
             is_http10.store(true, Relaxed);
             connection.socket.reset_on_close(true);
         }
-        let (call, is_kept) = (
+        let (mut call, is_kept) = (
             api.route(&head).aged(|| connection.socket.silent_for()),
             has_had_request.swap(true, Relaxed),
         );
@@ -60,6 +60,7 @@ pub(super) async fn serve(
             let respond = async {
                 // One read may have brought hundreds of requests.
                 turn.await;
+                api.look_ahead(&mut call, &mut body);
                 if api.takes_quick_refusal(&call, is_kept) && body::discard_so_far(&mut body) {
                     return api.refuse_at_once(call);
                 }
