@@ -101,6 +101,7 @@ impl Client {
             }
             (_, Outcome::Waiting) => {
                 wait.error = Error::GatewaySilent;
+                wait.answered_after.get_or_insert(now.saturating_sub(wait.since));
                 wait.ask_later(now);
                 return self.waits.insert(id, wait);
             }

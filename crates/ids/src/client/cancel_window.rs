@@ -4,6 +4,7 @@
 //! shorter than that of opens, since another tenant's cancel may need three commits.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::Tenant;
@@ -11,6 +12,14 @@ use baton_protocol::table::Command;
 
 const WINDOW_MIN: usize = 32;
 const WINDOW_MAX: usize = 512;
+
+/// A burst may go past that, as in TCP's slow start. Its window at most doubles with each round trip, up to
+/// what would give this wait even if the whole of the last had been for the table's queue.
+const BURST_WAIT: Duration = Duration::from_millis(50);
+const BURST_WINDOW_MAX: usize = 4 * WINDOW_MAX;
+
+/// Cancels that have been pending for longer are a flood. The next burst needs a rest of this long too.
+const BURST_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// The window grows while outcomes come sooner. At twice this, it is cut to give this wait.
 const WAIT_WANTED: Duration = Duration::from_millis(20);
@@ -21,13 +30,16 @@ const BLAMED_FROM_PENDING: usize = 128;
 #[derive(Clone, Debug)]
 pub(super) struct CancelWindow {
     window: usize,
+    burst_window: usize,
+    /// From the first outcome that found the window full to the latest, with no rest between them.
+    full: Option<Range<Duration>>,
     /// None is zero.
     pending: BTreeMap<Tenant, usize>,
 }
 
 impl CancelWindow {
     pub(super) fn new() -> Self {
-        Self { window: WINDOW_MAX, pending: BTreeMap::new() }
+        Self { window: WINDOW_MAX, burst_window: 0, full: None, pending: BTreeMap::new() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -35,7 +47,7 @@ impl CancelWindow {
     }
 
     pub(super) fn has_room(&self, tenant: Tenant) -> bool {
-        self.pending.get(&tenant).is_none_or(|&it| it < self.window)
+        self.pending.get(&tenant).is_none_or(|&it| it < self.window.max(self.burst_window))
     }
 
     pub(super) fn note_submitted(&mut self, command: &Command) {
@@ -47,6 +59,7 @@ impl CancelWindow {
     /// These have had their outcomes, the last of them after `wait`.
     pub(super) fn observe<'a>(
         &mut self,
+        now: Duration,
         answered: impl Iterator<Item = &'a Command>,
         wait: Duration,
     ) {
@@ -60,11 +73,23 @@ impl CancelWindow {
                 self.pending.extend((pending > 1).then_some((id.tenant, pending - 1)));
             }
         }
+        self.observe_burst(now, most, wait);
         if wait < WAIT_WANTED || most == 0 {
             self.window = WINDOW_MAX.min(self.window + count.div_ceil(8));
         } else if wait > 2 * WAIT_WANTED && most >= self.window.min(BLAMED_FROM_PENDING) {
             self.window =
                 WINDOW_MIN.max((most as f32 * WAIT_WANTED.div_duration_f32(wait)) as usize);
         }
+    }
+
+    fn observe_burst(&mut self, now: Duration, pending: usize, wait: Duration) {
+        self.full.take_if(|it| now > it.end + BURST_TIME_MAX);
+        if pending >= self.window {
+            self.full.get_or_insert(now..now).end = now;
+        }
+        let is_burst = self.full.as_ref().is_some_and(|it| now < it.start + BURST_TIME_MAX);
+        let growth = BURST_WAIT.div_duration_f32(wait).min(2.0);
+        self.burst_window =
+            if is_burst { BURST_WINDOW_MAX.min((pending as f32 * growth) as usize) } else { 0 };
     }
 }

@@ -233,7 +233,7 @@ impl<T> Session<T> {
             let (.., submitted_at) = self.pending[count - 1];
             let wait = now.saturating_sub(submitted_at);
             self.congestion.observe(now, self.pending.len(), count, wait);
-            self.cancels.observe(self.pending.range(..count).map(|(it, ..)| it), wait);
+            self.cancels.observe(now, self.pending.range(..count).map(|(it, ..)| it), wait);
             self.lateness = match self.lateness {
                 _ if now <= submitted_at + LATE_AFTER => Lateness::Prompt,
                 Lateness::Prompt => Lateness::LateSince(now),

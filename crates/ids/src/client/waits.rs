@@ -16,7 +16,9 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// The same once the table has answered that another gateway has the request. Telling that one, and
-/// hearing that its stream has ended, takes two more commits.
+/// hearing that its stream has ended, takes two more commits. So it is longer by as long as that answer took,
+/// and beside a quick table a silent gateway's 503 leaves the rest to a busy machine.
+const HOLDER_WAIT_MIN: Duration = Duration::from_millis(110);
 const HOLDER_WAIT_MAX: Duration = Duration::from_millis(140);
 
 /// After this long with no answer, a cancel is sent to every replica, to pass on without a leader.
@@ -48,17 +50,29 @@ pub(super) struct Wait {
     pub(super) pass_on_at: Option<Duration>,
     /// Why it fails, if its deadline comes now.
     pub(super) error: Error,
+    /// How long the table took to say that it waits for a gateway.
+    pub(super) answered_after: Option<Duration>,
 }
 
 impl Wait {
     pub(super) fn new(since: Duration, question: Question) -> Self {
         let pass_on_at = matches!(question, Question::Cancel(..)).then(|| since + PASS_ON_AFTER);
-        Self { question, since, ask_at: None, pass_on_at, error: Error::TableSilent }
+        Self {
+            question,
+            since,
+            ask_at: None,
+            pass_on_at,
+            error: Error::TableSilent,
+            answered_after: None,
+        }
     }
 
     pub(super) fn deadline(&self) -> Duration {
         match (self.question, self.error) {
-            (Question::Cancel(..), Error::GatewaySilent) => self.since + HOLDER_WAIT_MAX,
+            (Question::Cancel(..), Error::GatewaySilent) => {
+                self.since
+                    + HOLDER_WAIT_MAX.min(HOLDER_WAIT_MIN + self.answered_after.unwrap_or_default())
+            }
             (Question::Cancel(..), _) => self.since + CANCEL_WAIT_MAX,
             _ => self.since + REQUEST_WAIT_MAX,
         }

@@ -95,22 +95,43 @@ fn a_table_that_is_only_slow_is_not_taken_to_be_far_away() {
     }
 }
 
+/// The table could commit them all at once.
+fn assert_burst_is_confirmed(round_trip: Duration) {
+    let mut fleet = Fleet::new(3);
+    (0..3000).for_each(|it| CANCEL(fleet.client(0), ms(0), id(&it.to_string()), it));
+    for _ in 0..5 {
+        fleet.gateways[0].state = crate::fleet::State::Deaf;
+        fleet.pass(round_trip);
+        let now = fleet.now;
+        fleet.gateways[0].hear(now);
+    }
+    let has_failed = |it: &Event| matches!(it, Event::CancelDone { result: Err(_), .. });
+    assert!(!fleet.events_after(0, ms(0)).iter().any(has_failed), "a cancel failed");
+}
+
+#[test]
+fn one_tenants_burst_of_cancels_is_confirmed_by_a_table_that_has_room() {
+    assert_burst_is_confirmed(ms(25));
+}
+
+#[test]
+fn a_silent_holder_is_given_up_sooner_beside_a_quick_table() {
+    let mut fleet = Fleet::new(3);
+    fleet.serve(0, id("a"));
+    fleet.gateways[0].state = crate::fleet::State::CutOff;
+    let now = fleet.now;
+    CANCEL(fleet.client(1), now, id("a"), 0);
+    let has_failed = |it: &Event| matches!(it, Event::CancelDone { result: Err(_), .. });
+    let failed = [105, 10].map(|it| fleet.events_after(1, ms(it)).iter().any(has_failed));
+    assert_eq!(failed, [false, true]);
+}
+
 mod known_issues {
     use super::*;
 
-    /// The table could have committed them all at once.
     #[test]
     #[should_panic(expected = "a cancel failed")]
-    fn one_tenants_burst_of_cancels_is_confirmed_by_a_table_that_has_room() {
-        let mut fleet = Fleet::new(3);
-        (0..3000).for_each(|it| CANCEL(fleet.client(0), ms(0), id(&it.to_string()), it));
-        for _ in 0..5 {
-            fleet.gateways[0].state = crate::fleet::State::Deaf;
-            fleet.pass(ms(25));
-            let now = fleet.now;
-            fleet.gateways[0].hear(now);
-        }
-        let has_failed = |it: &Event| matches!(it, Event::CancelDone { result: Err(_), .. });
-        assert!(!fleet.events_after(0, ms(0)).iter().any(has_failed), "a cancel failed");
+    fn a_burst_of_cancels_is_confirmed_by_a_table_that_is_far_away() {
+        assert_burst_is_confirmed(ms(45));
     }
 }
