@@ -329,6 +329,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A stuck disk stopped `baton up` from restarting nodes](a-stuck-disk-stopped-restarts.md)
 - [A swap that won against nobody](a-swap-that-won-against-nobody.md)
 - [A backup under an old version](a-backup-under-an-old-version.md)
+- [A burst of cancels got 503, and a silent gateway's 503 came late](a-burst-of-cancels-and-the-wait-for-a-503.md)
 - [A holder that nobody asked](a-holder-that-nobody-asked.md)
 - [A cancel that missed later choices](a-cancel-that-missed-later-choices.md)
 - [Retries that gave up first](retries-that-gave-up-first.md)
@@ -368,7 +369,10 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Pages crossed between small zones](pages-crossed-small-zones.md)
 - [A worker turned to decode in the middle of a long prompt](a-worker-turned-to-decode-in-a-long-prompt.md)
 - [A redrawn grid looked like a gateway's death](a-redrawn-grid-looked-like-a-death.md)
+- [Floods that no limit counted made every cancel late](floods-that-no-limit-counted.md)
+- [A tenant's flood for one model got it refused by another](one-models-flood-refused-another.md)
 - [Panics and bounds from a review](panics-and-bounds-from-a-review.md)
+- [Proxies that forgot which gateways were silent, or filled up](proxies-that-forgot-or-filled.md)
 - [Refusals that never reached the table let an ID expire](refusals-that-never-reached-the-table.md)
 - [Refused retries kept the ID, and not the log](refused-retries-kept-the-id-and-not-the-log.md)
 - [Batch work slowed streams, which then left no time for bursts](slowed-streams-took-the-time-for-bursts.md)

@@ -6,6 +6,6 @@
 
 **The cause.** nginx checks no health by itself, so each request asks the gateways in turn, and waits 50 ms for each that is silent.
 
-**Why it is open.** nginx can remember a failure, with `max_fails`. But clients can cause what it counts as one, and so shut every tenant out, which is why the file turns that off. And some request must still find out whether a gateway is back, and would be late. No other setting was run.
+**Why it stayed open.** nginx can remember a failure, with `max_fails`. But clients can cause what it counts as one, and so shut every tenant out, which is why the file turns that off. And some request must still find out whether a gateway is back, and would be late. No other setting was run.
 
-**The test.** `nginx_remembers_which_gateways_are_silent` is expected to fail, as [a known issue](../../docs/known-issues.md#late-cancels-and-deadlines).
+**Since then** it has been [mostly fixed](proxies-that-forgot-or-filled.md).

@@ -601,21 +601,71 @@ fn haproxy_ends_what_a_frozen_gateway_has() {
     }
 }
 
+fn filled_by_many_addresses(fleet: &Fleet, haproxy: &str) -> (Proxy, Vec<TcpStream>) {
+    let patient = haproxy.replace(" 10s", " 1h").replace("gt 2000", "gt 9999");
+    let proxy = Proxy::before(fleet, &patient);
+    // For the connections that looked whether it had started to close.
+    thread::sleep(Duration::from_millis(500));
+    let silent = Vec::from_iter((0..250).map(|_| stranger(&proxy, b"")));
+    (proxy, silent)
+}
+
+#[test]
+fn many_addresses_that_send_nothing_leave_haproxy_room_for_cancels() {
+    let [_, haproxy] = &shipped()[..] else { return };
+    let fleet = two_gateways();
+    let (proxy, _silent) = filled_by_many_addresses(&fleet, haproxy);
+    let mut cancel = stranger(&proxy, head("/v1/requests/x/cancel", "", 0).as_bytes());
+    assert!(status_of(&mut cancel).is_some(), "a cancel waits for room");
+}
+
+/// All but the first so many cancels.
+fn assert_prompt_beside_silent_gateways(nginx: &str, first: usize) {
+    let (fleet, others) = (start("--decode 1"), start("--decode 1"));
+    let mut gateways = [gateway(&others, 0); 9];
+    gateways[8] = gateway(&fleet, 0);
+    let proxy = Proxy::start(nginx, gateways);
+    signal(others.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
+    let times = [(); 18].map(|()| {
+        let began = Instant::now();
+        proxy.api.cancel(&Chat::new(1, 1));
+        began.elapsed()
+    });
+    let is_prompt = times[first..].iter().all(|&it| it < Duration::from_millis(200));
+    assert!(is_prompt, "a cancel waits for silent gateways");
+}
+
+#[test]
+fn nginx_remembers_which_gateways_are_silent() {
+    if let [nginx, _] = &shipped()[..] {
+        assert_prompt_beside_silent_gateways(nginx, 9);
+    }
+}
+
+/// As after a reload. A request that went there would get 503.
+#[test]
+fn a_new_haproxy_process_sends_no_request_to_a_frozen_gateway() {
+    let [_, haproxy] = &shipped()[..] else { return };
+    let fleet = two_gateways();
+    signal(fleet.node("gateway-1").unwrap().pid, Signal::STOP).unwrap();
+    let proxy = Proxy::before(&fleet, haproxy);
+    for _ in 0..4 {
+        assert_eq!(proxy.api.get("/v1/models").status, 200);
+    }
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "a cancel waits for room")]
-    fn many_addresses_that_send_nothing_leave_haproxy_room_for_cancels() {
+    #[should_panic(expected = "a request is refused")]
+    fn many_addresses_that_send_nothing_leave_haproxy_room_for_requests() {
         let [_, haproxy] = &shipped()[..] else {
-            panic!("skipped, so whether a cancel waits for room is not known")
+            panic!("skipped, so whether a request is refused is not known")
         };
         let fleet = two_gateways();
-        let patient = haproxy.replace(" 10s", " 1h").replace("gt 2000", "gt 9999");
-        let proxy = Proxy::before(&fleet, &patient);
-        let _silent = Vec::from_iter((0..250).map(|_| stranger(&proxy, b"")));
-        let mut cancel = stranger(&proxy, head("/v1/requests/x/cancel", "", 0).as_bytes());
-        assert!(status_of(&mut cancel).is_some(), "a cancel waits for room");
+        let (proxy, _silent) = filled_by_many_addresses(&fleet, haproxy);
+        assert_eq!(proxy.api.get("/v1/models").status, 200, "a request is refused");
     }
 
     /// Of two cancels, one is first tried at the frozen gateway.
@@ -639,22 +689,11 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "a cancel waits for silent gateways")]
-    fn nginx_remembers_which_gateways_are_silent() {
+    fn no_cancel_waits_while_nginx_finds_out_which_gateways_are_silent() {
         let [nginx, _] = &shipped()[..] else {
             panic!("skipped, so whether a cancel waits for silent gateways is not known")
         };
-        let (fleet, others) = (start("--decode 1"), start("--decode 1"));
-        let mut gateways = [gateway(&others, 0); 9];
-        gateways[8] = gateway(&fleet, 0);
-        let proxy = Proxy::start(nginx, gateways);
-        signal(others.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
-        let times = [(); 18].map(|()| {
-            let began = Instant::now();
-            proxy.api.cancel(&Chat::new(1, 1));
-            began.elapsed()
-        });
-        let is_prompt = times[9..].iter().all(|&it| it < Duration::from_millis(200));
-        assert!(is_prompt, "a cancel waits for silent gateways");
+        assert_prompt_beside_silent_gateways(nginx, 0);
     }
 
     /// SIGUSR1 is what a reload sends the old process.
