@@ -14,6 +14,7 @@
 
 **Wrong guesses.** A turn that was cut short first joined the queue before it had been charged. And plain fair queueing by finishing times left a health check waiting for 4 to 8 s beside 200 flooding tenants:
 their times were all equal, so it came last in a round, which had always been overspent by then. Hence the express list, as in FQ-CoDel.
+It then still waited behind the flood's first turns, since h2 had yet to say whose those connections were. So a connection yields once after its free reads.
 An allowance for each connection was not built, since ten thousand connections would have ten thousand.
 
 **The tests.** `pings_take_turns` and `pipelined_requests_that_never_wait_take_turns`. With a turn for every connection they count 2,400 writes in ten rounds, where 520 are allowed.

@@ -1,12 +1,10 @@
 //! The models that clients may ask for, and which of them a body names.
 
 use std::fmt;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use baton_gateway::{Code, Error};
 use baton_runtime::Mutex;
-use rustc_hash::FxBuildHasher;
 use serde::Deserializer as _;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 
@@ -14,6 +12,7 @@ use crate::Model;
 use crate::body::BodyLimit;
 use crate::dialect::options::malformed;
 use crate::dialect::{Text, mended};
+use crate::model_key::ModelKey;
 
 /// Most clients name the model first. It is looked for in this much before the whole body is read.
 const FIRST_BYTES: usize = 512;
@@ -37,17 +36,6 @@ pub struct CatalogEntry {
     pub is_default: bool,
     /// `/v1/models` has it.
     pub is_listed: bool,
-}
-
-/// Tells a tenant's requests for one model from its others, in its limits. The default is for a request
-/// whose model is not known, or is the only one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct ModelKey(u64);
-
-impl ModelKey {
-    pub(crate) fn of(name: &str) -> Self {
-        Self(FxBuildHasher.hash_one(name))
-    }
 }
 
 /// The catalog at one instant.

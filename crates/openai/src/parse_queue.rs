@@ -26,7 +26,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
-use crate::catalog::ModelKey;
+use crate::model_key::ModelKey;
 
 /// Bodies of this size in all take a millisecond or two to parse, hash and send on.
 const BYTES_PER_BATCH: usize = 128 << 10;

@@ -19,11 +19,11 @@ use super::response::{Response, json, typed};
 use crate::Model;
 use crate::answer::{Answer, EVENT_BYTES, LOGPROB_BYTES_PER_WRITE_MAX, Renderer, Shared};
 use crate::body::{self, RequestBody};
-use crate::catalog::ModelKey;
 use crate::content::Content;
 use crate::detokenizer::Spelling;
 use crate::dialect::{Ask, Choices, Dialect, Envelope, Framing, LogprobTable, Place};
 use crate::limits::{Connection, Lease};
+use crate::model_key::ModelKey;
 use crate::vllm::Plan;
 
 /// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.

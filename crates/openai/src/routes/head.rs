@@ -13,10 +13,10 @@ use http::request::Parts;
 use tokio::time::Instant;
 
 use crate::body::Buffer;
-use crate::catalog::ModelKey;
 use crate::dialect::{Dialect, Framing, Places};
 use crate::headers;
 use crate::limits::{Lease, Serving};
+use crate::model_key::ModelKey;
 use crate::parse_queue::{Line, Party, WaitLimit};
 
 /// The headers of a request for text.

@@ -59,7 +59,7 @@ impl Reader {
     pub(in crate::http) fn new(queue: Arc<ReadQueue>) -> Self {
         let state = Mutex::new(State {
             turn: Turn::None,
-            free_reads: FREE_READS,
+            free_reads: FREE_READS + 1,
             has_had_request: false,
             accounts: Vec::new(),
             cost: Duration::ZERO,
@@ -107,6 +107,12 @@ impl Reader {
             match &mut state.turn {
                 _ if state.free_reads > 0 => {
                     state.free_reads -= 1;
+                    // h2 hands over no request until a read has to wait, and that says whose it is.
+                    if state.free_reads == 0 {
+                        context.waker().wake_by_ref();
+                        return Poll::Pending;
+                    }
+                    state.light_from = Instant::now() + REST_MIN;
                     return Poll::Ready(());
                 }
                 Turn::Begun { at, length } if at.elapsed() < *length => return Poll::Ready(()),
