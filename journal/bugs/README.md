@@ -370,6 +370,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A worker turned to decode in the middle of a long prompt](a-worker-turned-to-decode-in-a-long-prompt.md)
 - [A redrawn grid looked like a gateway's death](a-redrawn-grid-looked-like-a-death.md)
 - [Floods that no limit counted made every cancel late](floods-that-no-limit-counted.md)
+- [Late cancels that stay, and why](late-cancels-that-stay.md)
 - [A tenant's flood for one model got it refused by another](one-models-flood-refused-another.md)
 - [Panics and bounds from a review](panics-and-bounds-from-a-review.md)
 - [Proxies that forgot which gateways were silent, or filled up](proxies-that-forgot-or-filled.md)
