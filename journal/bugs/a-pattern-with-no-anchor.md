@@ -8,9 +8,10 @@
 
 **The fix.** [Each branch gets any text](../../python/baton_kv/patterns.py) at an end that has no anchor, in `pattern` and in `patternProperties`. A 400 would have been simpler, but would refuse schemas such as `[a-z]+` that work today.
 Where xgrammar makes no automaton, that text leaves out what JSON must escape, or it could run past its quote.
+The first fix still kept a quote or a newline out of a JSON string with `\S`, since xgrammar's patterns match no escape. So [rules of their own](../../python/baton_kv/grammars.py) allow those at an open end of an automaton.
 
 In XML, the text before and after a match can together spell the closing tag, and so take the next argument for more of the string. Only the grammar held `format`, so the gateway now checks that too if such a tool has a pattern.
 
 **The cost.** A client that left out its anchors by mistake now gets what its schema says. In XML, an open end takes 0.2 s of CPU to compile with 49,000 tokens, as `.*` does, so a tool with many may be refused as too complex. In JSON it mostly takes 0.01 s.
 
-**The tests.** `test_a_schemas_pattern_may_match_any_part_of_its_string` and `a_format_beside_a_pattern_is_checked_between_tags`.
+**The tests.** `test_a_schemas_pattern_may_match_any_part_of_its_string`, `test_the_text_around_a_match_may_have_escapes` and `a_format_beside_a_pattern_is_checked_between_tags`.

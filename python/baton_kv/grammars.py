@@ -8,7 +8,8 @@ from typing import Any
 import xgrammar
 
 from .arguments import narrowed_arguments
-from .lengths import Rules, with_escapes
+from .lengths import JSON_RULES, Rules, with_escapes, written
+from .patterns import ANY_TEXT, branches_of
 from .ranges import with_ranges
 
 # A string of limited length is made of these. JSON allows no control character at all.
@@ -27,6 +28,12 @@ NO_SPACE = rf"[^{SPACES}\\s]"
 PATTERN = re.compile(r'(?<=Regex\(")(?:\\.|[^"\\])*(?=", json_string=true\))')
 LETTER = re.compile(r"\\\\(?:\\.|.)|\\.|.")
 ATOM = re.compile(rf"\[(?:(?!\])(?>{LETTER.pattern}))*\]|{LETTER.pattern}")
+PATTERN_RULE = re.compile(r'^(\S+) ::= (Regex\("(.*)", json_string=true\))$', re.MULTILINE)
+# The text of a JSON string up to an escape, and from one on.
+ESCAPED_TEXTS = {
+    "basic_to_escape": rf'"" | {CHARACTER}* "\\" basic_counted_escape basic_to_escape',
+    "basic_from_escape": r'"" | "\\" basic_counted_escape basic_uncounted',
+}
 
 DIGIT, MONTH = "(([0-9]))", '(("0" [1-9]) | ("1" [0-2]))'
 DAY = '(("0" [1-9]) | ([1-2] [0-9]) | ("3" [01]))'
@@ -112,11 +119,28 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
     narrow = with_ranges(narrowed_arguments(with_escapes(narrow, _read(narrow), CHARACTER)))
+    narrow = _with_escapes_around_matches(narrow)
     if narrow == rules:
         return grammar
     # xgrammar prints `ée` as `\xe9e`, and would read that as one letter.
     narrow = re.sub(r"\\.", lambda it: r"\u00" if it[0] == r"\x" else it[0], narrow)
     return xgrammar.Grammar.from_ebnf(narrow)
+
+
+def _with_escapes_around_matches(rules: str) -> str:
+    """In JSON, xgrammar's patterns match no escape, not even at an end where any text may stand."""
+
+    def opened(rule: re.Match[str]) -> str:
+        branches = ["".join(it) for it in branches_of(re.sub(r"\\(.)", r"\1", rule[3]))]
+        before = "basic_to_escape " * all(it.startswith(ANY_TEXT) for it in branches)
+        after = " basic_from_escape" * all(it.endswith(ANY_TEXT) for it in branches)
+        split = f"{rule[1]} ::= {before}{rule[1]}_match{after}\n{rule[1]}_match ::= {rule[2]}"
+        return split if before or after else rule[0]
+
+    if (new := PATTERN_RULE.sub(opened, rules)) == rules:
+        return rules
+    known, needed = _read(new), JSON_RULES | ESCAPED_TEXTS
+    return new + written({name: it for name, it in needed.items() if name not in known})
 
 
 def _narrowed_atom(atom: re.Match[str]) -> str:

@@ -48,6 +48,19 @@ def is_misread(lark: str) -> bool:
     return bool(re.search(r"(\\x\w\w|[\x7f-\xff])[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]", lark))
 
 
+def branches_of(pattern: str) -> list[list[str]]:
+    """The atoms of each of its outermost alternatives."""
+    branches: list[list[str]] = [[]]
+    depth = 0
+    for atom in (it[0] for it in ATOM.finditer(pattern)):
+        depth += (atom == "(") - (atom == ")")
+        if atom == "|" and not depth:
+            branches.append([])
+        else:
+            branches[-1].append(atom)
+    return branches
+
+
 def has_a_long_repeat(pattern: str) -> bool:
     return any(int(it) > REPEATS_MAX for it in re.findall(r"[{,]\s*(\d+)", pattern))
 
@@ -65,19 +78,11 @@ def _with_patterns_respelled(schema: Schema) -> Schema:
 
 def _padded(pattern: str) -> str:
     """Matches all of each string that `pattern` finds something in. Trials refuse an inner anchor."""
-    branches: list[list[str]] = [[]]
-    depth = 0
-    for atom in (it[0] for it in ATOM.finditer(pattern)):
-        depth += (atom == "(") - (atom == ")")
-        if atom == "|" and not depth:
-            branches.append([])
-        else:
-            branches[-1].append(atom)
     is_ascii = pattern.isascii() and not re.search(r"\\[uU](?!00[0-7])", pattern)
     text = ANY_TEXT if is_ascii and not has_a_long_repeat(pattern) else UNESCAPED_TEXT
     return "|".join(
         text * (it[0] != "^") + "".join(it) + text * (it[-1] != "$") if it else text
-        for it in branches
+        for it in branches_of(pattern)
     )
 
 

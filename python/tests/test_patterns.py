@@ -124,3 +124,17 @@ def test_a_schemas_pattern_may_match_any_part_of_its_string(pattern: str) -> Non
     ]:
         assert allowed(*place, texts) == set(filter(re.compile(pattern).search, texts)), place
     assert not allowed("json_schema", json.dumps(string), '"{}"'.format, ['/é"b', "é\nb", 'a"'])
+
+
+@pytest.mark.parametrize("pattern", [r"\S", "^a", "b$", "x|b"])
+def test_the_text_around_a_match_may_have_escapes(pattern: str) -> None:
+    texts = ['a "b"\n', "\n\\ b", "\n", "a\tb", '"a', "é a\\"]
+    string = {"type": "string", "pattern": pattern}
+    rules = {"properties": {"a": {"type": "array", "items": string}}}
+    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
+    tag = json.dumps({"type": "structural_tag", "format": call})
+    for place in [
+        ("json_schema", json.dumps(string), json.dumps),
+        ("structural_tag", tag, lambda it: f"<parameter=a>{json.dumps([it])}</parameter>"),
+    ]:
+        assert allowed(*place, texts) == set(filter(re.compile(pattern).search, texts)), place
