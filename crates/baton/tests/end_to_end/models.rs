@@ -146,6 +146,30 @@ fn requests_that_name_no_model_outlast_a_worker_whose_name_was_mistyped_or_forgo
 }
 
 #[test]
+fn a_default_model_that_was_half_down_at_a_gateways_start_gives_no_request_to_another() {
+    let [etcd] = Etcd::cluster();
+    let _others = workers("other", &format!("{} --served-model-name other", etcd.flags()));
+    let mut half = Lone::start(&format!("prefill --roles fixed --pages 100 {}", etcd.flags()));
+    etcd.wait_for_members(3);
+    let node = Lone::start(&format!("gateway {}", etcd.flags()));
+    let api = node.ready_api();
+    half.drain();
+    half.wait_for_exit();
+    wait_until("it to go", || listed(api) == ["other"] && peers_up(&node).len() == 2);
+    assert_eq!(api.ask(&Chat::new(2, 5).without("model")).ending, "unavailable");
+}
+
+#[test]
+fn the_longest_context_is_served_though_only_one_stage_has_set_it() {
+    let [etcd] = Etcd::cluster();
+    let _workers = ["prefill", "decode --max-model-len 100"]
+        .map(|it| Lone::start(&format!("{it} --pages 2000 {}", etcd.flags())));
+    etcd.wait_for_members(2);
+    let node = Lone::start(&format!("gateway {}", etcd.flags()));
+    node.ready_api().assert_answers(&Chat::new(20, 5));
+}
+
+#[test]
 fn a_list_of_members_need_not_say_which_model_each_worker_serves() {
     let members = NamedTempFile::new().unwrap();
     let [[ap, ad], [bp, bd]] = [("a", 1), ("b", 2)].map(|(name, seed)| {

@@ -178,7 +178,7 @@ impl Models {
             self[ModelId::DEFAULT].meet_strangers(now);
         }
         for model in &mut self.all {
-            self.are_cards_stale |= model.tick(now);
+            self.are_cards_stale |= model.tick(now, self.survey != Survey::Complete);
         }
         self.shrink_claims();
         self.review_survey(now);

@@ -33,7 +33,7 @@ pub(crate) struct Model {
     pub(super) claimed_bytes: usize,
     /// A worker has given its name.
     pub(crate) is_named: bool,
-    /// When it last had a worker. `None` until it could first be served.
+    /// When it last had a worker. `None` if it came after this gateway, and could never be served.
     staffed_at: Option<Duration>,
     /// It has no worker, and none is likely to return.
     pub(super) is_retired: bool,
@@ -137,13 +137,15 @@ impl Model {
         is_news
     }
 
-    /// True if the card has changed.
-    pub(super) fn tick(&mut self, now: Duration) -> bool {
+    /// True if the card has changed. What a starting gateway finds may have been served before.
+    pub(super) fn tick(&mut self, now: Duration, is_starting: bool) -> bool {
         self.admission.tick();
         let before = (self.card.has_workers, self.is_retired);
         let has_changed = now >= self.review_at && self.review(now);
         self.card.has_workers = self.router.has_workers();
-        if self.card.has_workers && (self.staffed_at.is_some() || self.router.is_ready()) {
+        if self.card.has_workers
+            && (is_starting || self.staffed_at.is_some() || self.router.is_ready())
+        {
             self.staffed_at = Some(now);
         }
         self.is_retired = !self.card.is_listed()

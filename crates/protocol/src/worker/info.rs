@@ -42,8 +42,10 @@ impl WorkerInfo {
     }
 
     /// The most that one request can have in its pages, which never hold an answer's last token.
+    /// Only a real engine has a context of its own: the fake model's is kept by gateways.
     pub fn request_tokens_max(&self) -> u64 {
-        let context = self.context_tokens().map(|it| it.saturating_sub(1).into());
+        let context = self.context_tokens().filter(|_| self.capabilities.pulls);
+        let context = context.map(|it| it.saturating_sub(1).into());
         self.pool_tokens.min(context.unwrap_or(u64::MAX))
     }
 
