@@ -332,6 +332,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A burst of cancels got 503, and a silent gateway's 503 came late](a-burst-of-cancels-and-the-wait-for-a-503.md)
 - [A holder that nobody asked](a-holder-that-nobody-asked.md)
 - [A cancel that missed later choices](a-cancel-that-missed-later-choices.md)
+- [Changing the list of replicas gave one ID two samples](changing-the-list-gave-two-samples.md)
 - [Retries that gave up first](retries-that-gave-up-first.md)
 - [A move just as the table went](a-move-just-as-the-table-went.md)
 - [Logs with one copy left](logs-with-one-copy-left.md)

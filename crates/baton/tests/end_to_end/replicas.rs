@@ -345,6 +345,26 @@ fn gateways_with_two_tables_serve_no_id_and_confirm_no_cancel() {
 }
 
 #[test]
+fn a_running_gateway_restores_its_ids_to_replicas_with_a_longer_list() {
+    let (mut stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
+    let before = stage.start("a");
+    wait_until("a confirmed cancel", || before.api().cancel(&chat) == 200);
+    stage.table.replicas.clear();
+    let added = [(); 2].map(|()| format!("{}:7400", own_loopback()));
+    let addresses = [&stage.table.addresses[..], &added].concat();
+    let ids = format!("--ids {}", addresses.join(","));
+    let start =
+        |(ordinal, it)| Lone::start(&format!("ids --ordinal {ordinal} {ids} --listen {it}"));
+    stage.table.replicas = addresses.iter().enumerate().map(start).collect();
+    wait_until("it to restore", || stage.table.status().leases.iter().any(|it| it.has_restored));
+    output(&mut baton(&format!("ids confirm --none-lost {ids}")));
+    drop(before);
+    let after = stage.start_with("b", &ids);
+    let retry = || Some(after.api().send(&chat).reply().status).filter(|&status| status != 503);
+    assert_eq!(wait_for("an answer to a retry", retry), 499);
+}
+
+#[test]
 fn bad_flags_are_named() {
     for (flags, words) in [
         ("--ordinal 0", "it needs --ids"),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_ids::Event;
 use baton_protocol::Priority;
-use baton_protocol::table::{Leader, Reply, Sighting, Standing};
+use baton_protocol::table::{Leader, LeaseId, Reply, Sighting, Standing};
 
 use super::{Gateway, Phase};
 use crate::{Action, ClientId, Code, Error, Update};
@@ -37,8 +37,14 @@ impl Gateway {
     }
 
     /// Another gateway has said which table it has, in answer to a question that left at `asked_at`.
-    pub fn handle_sighting(&mut self, asked_at: Duration, sighting: Sighting) {
-        self.ids.handle_sighting(asked_at, sighting);
+    /// Returns whether it must be asked again within a second.
+    pub fn handle_sighting(
+        &mut self,
+        asked_at: Duration,
+        gateway: LeaseId,
+        sighting: Sighting,
+    ) -> bool {
+        self.ids.handle_sighting(asked_at, gateway, sighting)
     }
 
     /// Follows every event, and acts on what the table's client has decided.

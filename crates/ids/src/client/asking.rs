@@ -110,7 +110,7 @@ impl Client {
             {
                 Error::TwoTables
             }
-            (Question::Cancel(..), Outcome::Done) if self.rivals.may_know_ids(now) => {
+            (Question::Cancel(..), Outcome::Done) if self.rivals.has_second_table(now) => {
                 Error::TwoTables
             }
             (Question::Open(key, _), Outcome::Owner(owner)) => {

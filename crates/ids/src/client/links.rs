@@ -157,11 +157,11 @@ impl Links {
         })
     }
 
-    /// The replicas that know of a leader in any table but that one.
-    pub(super) fn to_other_tables(&self, table: Option<TableId>) -> Vec<Route> {
+    /// The replicas that know of a leader in a table that is new to the caller.
+    pub(super) fn to_new_tables(&self, is_new: impl Fn(TableId) -> bool) -> Vec<Route> {
         let led =
             self.routes().map(|(it, _)| it).filter(|it| it.standing.leader != Leader::Unknown);
-        led.filter(|it| Some(it.standing.table) != table).collect()
+        led.filter(|it| is_new(it.standing.table)).collect()
     }
 
     pub(super) fn table_of(&self, ordinal: usize) -> Option<TableId> {

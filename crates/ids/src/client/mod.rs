@@ -336,11 +336,12 @@ impl Client {
     ///
     /// A replica that claims to lead may be left over from a lost table. But a lost table commits nothing,
     /// so one that commits what was asked after joining the current table is the later of the two.
+    /// It never goes back, since a table that it has left would take its commands for copies.
     fn acquire(&mut self, now: Duration) {
         if now < self.acquire_at {
             return;
         }
-        for route in self.links.to_other_tables(self.session.as_ref().map(|it| it.table)) {
+        for route in self.links.to_new_tables(|it| !self.rivals.has_joined(it)) {
             let (lease, lessee, tables_joined) = (self.id, self.lessee.clone(), self.tables_joined);
             let proposal = Proposal::Acquire { lease, lessee, tables_joined, asked_at: Some(now) };
             self.links.send(route.ordinal, Call::Propose(route.standing.table, proposal));
@@ -354,6 +355,7 @@ impl Client {
         self.tables_joined += 1;
         self.lease.join_table();
         self.roster.join_table(now);
+        self.rivals.join(table);
         self.backlog = self.recent.keys().collect();
         self.holds.values_mut().for_each(|it| it.unbroken_since = now);
         let settled = self.holds.values_mut().filter(|it| it.ownership == Ownership::Settled);
@@ -456,6 +458,7 @@ impl Client {
 
     fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
         self.lease.handle_renewal(asked_at, &renewal);
+        renewal.gateways.iter().flatten().for_each(|&(it, _)| self.rivals.note_restored(it));
         self.roster.note(renewal.gateways.unwrap_or_default());
         renewal.grace.into_iter().for_each(|it| self.grace.extend(now, it));
         if let Some(table) = self.table() {
@@ -543,8 +546,22 @@ impl Client {
     }
 
     /// Notes what another gateway has answered to a question that left at `asked_at`.
-    pub fn handle_sighting(&mut self, asked_at: Duration, sighting: Sighting) {
+    ///
+    /// Returns whether that one is stranded with another table. IDs are then refused until a minute after
+    /// the last such answer, so it must be asked again within a second.
+    pub fn handle_sighting(
+        &mut self,
+        asked_at: Duration,
+        gateway: LeaseId,
+        sighting: Sighting,
+    ) -> bool {
         self.rivals.hear(asked_at, sighting);
+        let is_stranded = !self.rivals.has_joined(sighting.table) && !self.roster.has(gateway);
+        match is_stranded {
+            true => self.rivals.note_stranded(asked_at, gateway, sighting.table),
+            false => self.rivals.note_restored(gateway),
+        }
+        is_stranded
     }
 
     /// False once the table has left a command unanswered for a second.
@@ -596,11 +613,13 @@ impl Client {
     /// Why requests that bring an ID are refused just now.
     pub fn refusal(&self, now: Duration) -> Option<Error> {
         self.hindrance(now, |it| it.refuses_ids_for, Error::TableRefusesIds)
+            .or_else(|| self.rivals.may_know_ids(now).then_some(Error::TwoTables))
     }
 
     /// Why no cancel is confirmed just now.
     pub fn cancel_refusal(&self, now: Duration) -> Option<Error> {
         self.hindrance(now, |it| it.confirms_no_cancel_for, Error::TableConfirmsNoCancel)
+            .or_else(|| self.rivals.has_second_table(now).then_some(Error::TwoTables))
     }
 
     fn hindrance(
@@ -612,9 +631,7 @@ impl Client {
         match self.lease.restrictions {
             _ if self.lease.stage != Stage::Serving => Some(Error::Stopping),
             _ if !self.is_answering(now) => Some(Error::TableSilent),
-            Some(restrictions) if restriction(restrictions).is_zero() => {
-                self.rivals.may_know_ids(now).then_some(Error::TwoTables)
-            }
+            Some(restrictions) if restriction(restrictions).is_zero() => None,
             _ => Some(restricted),
         }
     }

@@ -2,16 +2,21 @@
 //!
 //! A lost table commits nothing once its successor has been founded. So a table that has committed
 //! since this gateway's was founded is a rival, and neither knows the other's IDs and cancels.
+//!
+//! Gateways also serve on after their table is lost. If this one never had that table, their list may lead
+//! to no replica of the new one, and then they cannot restore their IDs to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::table::{Sighting, TableId};
+use baton_protocol::table::{LeaseId, Sighting, TableId};
 
 use crate::MEMORY;
 
 /// Added to the times of foundings and commits, which may be before this process's clock began.
 const PREHISTORY: Duration = Duration::from_secs(1 << 32);
+
+const TABLES_REMEMBERED: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rivals {
@@ -19,6 +24,10 @@ pub(super) struct Rivals {
     founded_by: Option<(TableId, Duration)>,
     /// The tables that other gateways have had in the last minute.
     seen: BTreeMap<TableId, Seen>,
+    /// The tables that this gateway has joined, the latest first.
+    joined: VecDeque<TableId>,
+    /// The gateways that have not reached this one's table, each with its own and when it last had that.
+    stranded: BTreeMap<LeaseId, (TableId, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +39,16 @@ struct Seen {
 }
 
 impl Rivals {
+    pub(super) fn join(&mut self, table: TableId) {
+        self.joined.push_front(table);
+        self.joined.truncate(TABLES_REMEMBERED);
+        self.stranded.retain(|_, (its, _)| *its != table);
+    }
+
+    pub(super) fn has_joined(&self, table: TableId) -> bool {
+        self.joined.contains(&table)
+    }
+
     /// Notes this gateway's own table, which is at least that old.
     pub(super) fn note_own(&mut self, now: Duration, table: TableId, age: Option<Duration>) {
         let known = self.founded_by.filter(|&(its, _)| its == table);
@@ -45,8 +64,24 @@ impl Rivals {
         seen.used_at = seen.used_at.max(asked_at);
     }
 
-    /// Whether an ID may be running, or cancelled, in another table.
+    pub(super) fn note_stranded(&mut self, asked_at: Duration, gateway: LeaseId, table: TableId) {
+        self.stranded.retain(|_, (_, seen_at)| asked_at < *seen_at + MEMORY);
+        self.stranded.insert(gateway, (table, asked_at));
+    }
+
+    pub(super) fn note_restored(&mut self, gateway: LeaseId) {
+        self.stranded.remove(&gateway);
+    }
+
+    /// Whether an ID may be running, or known, without this gateway's table knowing it.
     pub(super) fn may_know_ids(&self, now: Duration) -> bool {
+        let is_any_stranded = self.stranded.values().any(|&(_, seen_at)| now < seen_at + MEMORY);
+        is_any_stranded || self.has_second_table(now)
+    }
+
+    /// Whether another table has run beside this one. A lost one is no danger to cancels, since a new
+    /// table confirms none until its leases are over.
+    pub(super) fn has_second_table(&self, now: Duration) -> bool {
         let Some((own, founded_by)) = self.founded_by else { return false };
         let mut others = self.seen.iter().filter(|&(&table, _)| table != own);
         others.any(|(_, it)| it.committed_at > founded_by && now < it.used_at + MEMORY)

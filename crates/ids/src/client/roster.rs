@@ -31,6 +31,10 @@ impl Roster {
         self.present.iter().map(|(_, lessee)| lessee)
     }
 
+    pub(super) fn has(&self, gateway: LeaseId) -> bool {
+        self.present.iter().any(|&(it, _)| it == gateway)
+    }
+
     pub(super) fn has_lost_any_since(&self, time: Duration) -> bool {
         self.missing.values().chain([&self.lost_at]).any(|&since| since > time)
     }

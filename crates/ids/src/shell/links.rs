@@ -121,12 +121,13 @@ pub(super) async fn keep<M: Frame>(
     mut on_event: impl FnMut(LinkEvent<M>),
     mut on_dialled: impl FnMut(Result<(), &io::Error>),
 ) {
-    let mut back_off = REDIAL_AFTER_MIN;
+    let (mut back_off, mut has_worked) = (REDIAL_AFTER_MIN, false);
     loop {
         let mut dialled = dialler.dial(addresses, ordinal, secret).await;
-        // The order of a list matters only to those who vote.
+        // The list matters only to those who vote. If its length has changed under a running gateway, that
+        // has IDs to restore to the new table. One that starts with a wrong length is told so.
         if let (Dialler::Client, Err(error)) = (dialler, &dialled)
-            && found_by(error, addresses.len()) == Found::OtherOrdinal
+            && (has_worked || found_by(error, addresses.len()) == Found::OtherOrdinal)
             && let Some(identity) = other_identity(error)
         {
             dialled =
@@ -135,6 +136,7 @@ pub(super) async fn keep<M: Frame>(
         let error = match dialled {
             Ok(connection) => {
                 let (link, pump) = Link::new();
+                has_worked = true;
                 on_dialled(Ok(()));
                 on_event(LinkEvent::Up(ReplicaLink(link)));
                 let began = Instant::now();
