@@ -1,6 +1,6 @@
 # An upload missed its cancel
 
-**Found by** a tester, as the cost of [an earlier fix](claims-that-cost-nothing.md). It was a known issue of 0e5492c2.
+**Found by** an independent check, as the cost of [an earlier fix](claims-that-cost-nothing.md). It was a known issue of 0e5492c2.
 
 **How it showed.** A tenant had over 256 uploads on a thread. A further one did not end at its cancel, and was served if it outlasted the cancel's minute.
 

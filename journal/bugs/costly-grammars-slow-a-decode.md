@@ -1,5 +1,8 @@
 # Costly grammars slow a decode
 
+**Found by** a check of grammars before 0e5492c2 (8248b103).
+
+**How it showed.** A decode's tokens stopped for 0.2 s, and each step took 20 ms more, beside one tenant's costly grammars.
 It is open, and `test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode` is expected to fail.
 
 **The cause.** vLLM converts, compiles and applies grammars inside the process that makes every tenant's tokens. A trial compiles with a sample of the vocabulary, so it stops only a blow-up.

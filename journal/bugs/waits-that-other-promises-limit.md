@@ -1,6 +1,6 @@
 # Waits that other promises limit
 
-Four known issues were looked at again, and stay open. No change was built for them.
+Independent checks of recovery and backups found these four. They were looked at again, and stay open. No change was built for them.
 
 **A holder and the table are lost together** (`a_sampled_answer_outlives_the_loss_of_its_holder_and_the_table_together`). Take two runs. In one, the holder's gateway gets a resume, cannot reach the owner or its decode, goes on from the backup, and dies with the table. In the other it only dies with the table.
 The owner and its decode get the same messages in both. So an owner that goes on in the second gives two endings in the first. Only a third party could tell them apart, such as the decode that the rival used, and the owner would need a denial from every worker.

@@ -18,6 +18,13 @@ def trier() -> Iterator[Trier]:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_number_with_a_bound_may_have_an_exponent_after_any_mantissa() -> None:
+    from test_ranges import judge
+
+    assert judge({"type": "number", "minimum": 0, "maximum": 2000})("1500e-9")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> None:
     from xgrammar import GrammarCompiler
 

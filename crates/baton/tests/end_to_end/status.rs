@@ -236,3 +236,22 @@ fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble() {
     let _gateway = Lone::start(&lost);
     assert!(!wait_to_be_told(&["--etcd", &etcd.url()], "lost runs, and etcd does not list it"));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was missed")]
+    fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble_beside_its_namesake() {
+        let [etcd] = Etcd::cluster();
+        let table = Table::start(&etcd.flags());
+        let _gateways = [etcd.flags(), format!("--etcd http://{}:1", own_loopback())]
+            .map(|it| Lone::start(&format!("gateway --name twin {it} {}", table.flag())));
+        etcd.wait_for_members(4);
+        let said = wait_for("both leases", || {
+            let output = Command::new(BATON).args(["status", "--etcd", &etcd.url()]).output();
+            String::from_utf8(output.unwrap().stdout).ok().filter(|it| it.contains("2 gateways'"))
+        });
+        assert!(said.contains("etcd does not list it"), "it was missed");
+    }
+}
