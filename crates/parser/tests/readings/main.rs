@@ -534,6 +534,14 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic = "it came as content"]
+    fn hidden_reasoning_with_no_tag_that_is_cut_off_is_no_content() {
+        let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
+        let (pieces, result) = parse(reasoning(BeginsIn::Either, setup), "Hmm", End::Length);
+        assert_eq!(show(&pieces, &result), "(Hmm)", "it came as content");
+    }
+
+    #[test]
     #[should_panic = "it became a call"]
     fn a_whole_call_that_content_quotes_stays_content() {
         let text = format!("Write {}", hermes("{}"));
