@@ -329,6 +329,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A stuck disk stopped `baton up` from restarting nodes](a-stuck-disk-stopped-restarts.md)
 - [A swap that won against nobody](a-swap-that-won-against-nobody.md)
 - [A backup under an old version](a-backup-under-an-old-version.md)
+- [Grace that kept too much](grace-that-kept-too-much.md)
+- [A record that outlasts its logs](a-record-that-outlasts-its-logs.md)
+- [A rival that was on no roster](a-rival-that-was-on-no-roster.md)
 - [A burst of cancels got 503, and a silent gateway's 503 came late](a-burst-of-cancels-and-the-wait-for-a-503.md)
 - [A holder that nobody asked](a-holder-that-nobody-asked.md)
 - [A cancel that missed later choices](a-cancel-that-missed-later-choices.md)

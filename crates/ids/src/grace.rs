@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use crate::MEMORY;
 
 /// A gateway that has not renewed its lease for so long is out of touch.
-const SILENT_AFTER: Duration = Duration::from_secs(3);
+pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 /// After a cut, TCP may wait for as long again before it sends, and at most for this long.
 const RETRANSMISSION_WAIT_MAX: Duration = Duration::from_secs(120);

@@ -43,6 +43,8 @@ struct Entry {
     tokens_min: usize,
     used_at: Duration,
     has_ended: bool,
+    /// It expired with no word of its end. Its gateway may be lost, and the table then keeps its record.
+    is_abandoned: bool,
     is_recalled: bool,
 }
 
@@ -76,7 +78,7 @@ impl Store {
             if !mem::replace(&mut entry.has_ended, has_ended) && has_ended {
                 self.ended.push_back(name);
             }
-            (before, entry.used_at) = (entry.bytes(), now);
+            (before, entry.used_at, entry.is_abandoned) = (entry.bytes(), now, false);
             match () {
                 () if entry.is_recalled => return Receipt::Recalled,
                 () if piece.start as usize > entry.tokens_for(piece) => return Receipt::Missing,
@@ -128,8 +130,11 @@ impl Store {
                 // From then on it is the first to make room.
                 if now > expires_at && !mem::replace(&mut it.has_ended, true) {
                     self.ended.push_front(name);
+                    it.is_abandoned = true;
                 }
-                now > expires_at && !(name.version != ANY_VERSION && grace.covers(now, expires_at))
+                let is_graced = grace.covers(now, expires_at)
+                    || (it.is_abandoned && now < expires_at + baton_protocol::GRACE_MAX);
+                now > expires_at && !(name.version != ANY_VERSION && is_graced)
             });
             self.bytes -= expired.map(|(_, it)| it.bytes()).sum::<usize>();
             let is_stale = |name: &mut Name| self.entries.get(name).is_none_or(|it| !it.has_ended);

@@ -98,7 +98,9 @@ impl Gateway {
         let is_kept = |link| self.models[ModelId::of(link)].router.still_keeps_logs(link);
         !self.is_alone
             && self.clock.seen_at < self.served_until + baton_ids::MEMORY
-            && self.retry_cache.sampled().any(|(it, _)| !it.kept_on.is_some_and(is_kept))
+            && self.retry_cache.sampled().any(|(it, expires_at)| {
+                self.clock.seen_at < expires_at && !it.kept_on.is_some_and(is_kept)
+            })
     }
 
     /// Begins the minute of this gateway's own copy again, and that of its backup.

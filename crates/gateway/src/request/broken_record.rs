@@ -114,7 +114,11 @@ impl Request {
 
     fn needs_proof(&self, context: &Context) -> bool {
         let (ids, swaps) = (&context.ids, &self.details.swaps);
-        let may_be_lost = swaps.shared.is_some() && ids.has_lost_a_gateway_since(swaps.sole_at);
+        // An adopted stream can be taken back with all that its rival had, so the roster need not be trusted.
+        let may_be_lost = swaps
+            .shared
+            .as_ref()
+            .is_some_and(|it| it.is_adopted || ids.has_lost_a_gateway_since(swaps.sole_at));
         (may_be_lost || ids.has_been_away_since(swaps.sole_at)) && self.is_unproven(context)
     }
 

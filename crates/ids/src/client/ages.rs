@@ -74,6 +74,7 @@ impl Client {
 
     /// Ends the ID's hold, if a cancel of that age is about it. An old one is not made anew.
     pub(super) fn hear_of_cancel(&mut self, now: Duration, key: RequestKey, age: Duration) {
+        self.recent.deny_grace(key, (now + HINT_LIFETIME).saturating_sub(age));
         if age <= HINT_LIFETIME {
             self.cancel_here(now, key);
         } else {

@@ -459,7 +459,7 @@ impl Client {
     fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
         self.lease.handle_renewal(asked_at, &renewal);
         renewal.gateways.iter().flatten().for_each(|&(it, _)| self.rivals.note_restored(it));
-        self.roster.note(renewal.gateways.unwrap_or_default());
+        self.roster.note(asked_at, renewal.gateways);
         renewal.grace.into_iter().for_each(|it| self.grace.extend(now, it));
         if let Some(table) = self.table() {
             self.rivals.note_own(now, table, renewal.time);
@@ -579,7 +579,7 @@ impl Client {
         self.roster.present()
     }
 
-    /// Whether a table has since been lost with a gateway that has not come back.
+    /// Whether a table may since have been lost with a gateway that has not come back.
     pub fn has_lost_a_gateway_since(&self, time: Duration) -> bool {
         self.roster.has_lost_any_since(time)
     }

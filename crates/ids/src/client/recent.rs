@@ -47,6 +47,15 @@ impl Recent {
         self.records.get(&key).is_some_and(|(until, it)| now < *until && it.is_cancelled)
     }
 
+    /// The ID has been cancelled, so an answer that was closed by then lasts only for its minute.
+    pub(super) fn deny_grace(&mut self, key: RequestKey, closed_by: Duration) {
+        if let Some((_, report)) =
+            self.records.get_mut(&key).filter(|it| it.0 <= closed_by + MEMORY)
+        {
+            report.owner.iter_mut().for_each(|it| it.is_sampled = None);
+        }
+    }
+
     pub(super) fn keys(&self) -> impl Iterator<Item = RequestKey> {
         self.expiries.iter().map(|&(_, key)| key)
     }

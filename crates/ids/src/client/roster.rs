@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use baton_protocol::table::{LeaseId, Lessee};
 
+use crate::grace::SILENT_AFTER;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Roster {
     /// As the last renewal listed them.
     present: Vec<(LeaseId, Lessee)>,
+    /// When that renewal was asked for. None if it had no list.
+    listed_at: Option<Duration>,
     /// Each with when this gateway joined the table that lacked it.
     missing: BTreeMap<LeaseId, Duration>,
     /// The latest such time of those that are waited for no more.
@@ -19,10 +23,16 @@ impl Roster {
     pub(super) fn join_table(&mut self, now: Duration) {
         let lost = self.missing.extract_if(.., |_, since| now > *since + crate::MEMORY);
         self.lost_at = lost.map(|(_, since)| since).fold(self.lost_at, Duration::max);
+        // A gateway may have come and gone unseen.
+        if self.listed_at.take().is_none_or(|it| now > it + SILENT_AFTER) {
+            self.lost_at = now;
+        }
         self.missing.extend(self.present.drain(..).map(|(it, _)| (it, now)));
     }
 
-    pub(super) fn note(&mut self, present: Vec<(LeaseId, Lessee)>) {
+    pub(super) fn note(&mut self, asked_at: Duration, present: Option<Vec<(LeaseId, Lessee)>>) {
+        self.listed_at = present.is_some().then_some(asked_at);
+        let present = present.unwrap_or_default();
         present.iter().for_each(|(it, _)| _ = self.missing.remove(it));
         self.present = present;
     }

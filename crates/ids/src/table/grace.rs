@@ -36,13 +36,25 @@ impl Table {
         key: RequestKey,
         notices: &mut Vec<Notice>,
     ) {
+        self.keep_choices(lease, key, MEMORY, notices);
+    }
+
+    /// The same, but the first choice is kept for that long. The others are of no use without it.
+    pub(super) fn keep_choices(
+        &mut self,
+        lease: LeaseId,
+        key: RequestKey,
+        first_lasts: Duration,
+        notices: &mut Vec<Notice>,
+    ) {
         if !self.has_a_sampled_answer(key) {
             return;
         }
         let now = self.times.now;
-        for key in [key].into_iter().chain(self.later_choices(key)) {
+        let later = self.later_choices(key).into_iter().map(|it| (it, MEMORY));
+        for (key, lasts) in [(key, first_lasts)].into_iter().chain(later) {
             let kept = self.records.update(now, key, |record| {
-                record.keep_until(now + MEMORY);
+                record.keep_until(now + lasts);
                 record.owner.clone().map(|it| (record.tenant, it))
             });
             let Some((tenant, owner)) = kept.flatten() else { continue };
@@ -51,6 +63,16 @@ impl Table {
             let report = Report { owner: Some(owner), ..Report::of(id) };
             let reply = Reply::Retried(Box::new(report));
             notices.extend(told.into_iter().map(|it| Notice::Gateway(it, reply.clone())));
+        }
+    }
+
+    /// An owner that has closed the ID would otherwise restore the answer to a new table, after the cancel's minute.
+    pub(super) fn tell_owner_of_cancel(&self, id: Id, rules: u32, notices: &mut Vec<Notice>) {
+        if let Some(record) = self.records.get(self.times.now, id.key).filter(|it| it.is_sampled())
+            && let Some(owner) = record.version()
+            && record.holders().all(|it| it != owner.lease)
+        {
+            notices.push(Notice::Gateway(owner.lease, Reply::Cancelled(id, self.true_time(rules))));
         }
     }
 

@@ -245,8 +245,12 @@ impl Table {
                 let until = self.end_of_minute(late_by.filter(|_| counts));
                 let until = until.or(is_graced.then_some(self.times.now));
                 // A gateway that has failed to take the answer over may not reach its owner.
-                let owner = self.records.get(self.times.now, key).and_then(|it| it.version());
-                if is_graced && late_by.is_none() && owner.is_some_and(|it| it.lease != lease) {
+                let record = self.records.get(self.times.now, key);
+                let is_anothers =
+                    record.and_then(|it| it.version()).is_some_and(|it| it.lease != lease);
+                if (is_graced && late_by.is_none() && is_anothers)
+                    || record.is_some_and(|it| it.may_be_retried_at(lease))
+                {
                     self.keep_for_retry(lease, key, notices);
                 }
                 self.close(lease, key, until, was_admitted || has_begun);
@@ -340,7 +344,8 @@ impl Table {
         notices: &mut Vec<Notice>,
     ) -> Outcome {
         if body.is_none() {
-            self.keep_for_retry(lease, id.key, notices);
+            // Its hold keeps the first choice, until its body shows whether it is a retry.
+            self.keep_choices(lease, id.key, Duration::ZERO, notices);
         }
         let now = self.times.now;
         let record = self.records.get(now, id.key);
@@ -373,14 +378,21 @@ impl Table {
         }
         self.lease(lease).held.insert(id.key, false);
         let may_wait = id.made_up.is_none() && rules >= entry::CONTESTS_FROM_RULES;
-        self.records.upsert(now, id, |record| match record.hold(now, lease, body) {
+        let outcome = self.records.upsert(now, id, |record| match record.hold(now, lease, body) {
             Ok(()) => {
                 record.owner = record.owner.take().or(first_owner);
                 Outcome::Owner(record.owner.clone().filter(|_| body.is_some()))
             }
             Err(Conflict) if may_wait && record.is_only_held(now) => Outcome::Waiting,
             Err(Conflict) => Outcome::Conflict,
-        })
+        });
+        // A new answer has none of the last one's choices.
+        if rules >= entry::GRACE_FROM_RULES && body.is_some() && outcome == Outcome::Owner(None) {
+            for key in self.later_choices(id.key) {
+                self.records.update(now, key, |it| it.end_grace(now));
+            }
+        }
+        outcome
     }
 
     /// Or else every answer that had ended would expire before a new table served its first resume.
@@ -468,6 +480,7 @@ impl Table {
         let now = self.times.now;
         let has_room = self.records.get(now, id.key).is_some()
             || self.records.has_room_for_cancel(limits, id.tenant);
+        self.tell_owner_of_cancel(id, rules, notices);
         if has_room {
             self.records.upsert(now, id, |record| record.cancel(until));
             self.index(id.key);

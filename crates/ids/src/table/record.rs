@@ -47,6 +47,9 @@ struct Holder {
     /// An upload has none yet. Cancels must find it, but it keeps no other body out.
     #[n(1)]
     has_body: bool,
+    /// It found a sampled answer, and has yet to show whether it has that one's body.
+    #[n(2)]
+    may_be_retry: Option<bool>,
 }
 
 type Holders = SmallVec<[Holder; 1]>;
@@ -104,6 +107,7 @@ impl Record {
     fn is_graced(&self, now: Duration, grace: Option<Grace>) -> bool {
         self.is_sampled()
             && (self.kept_until_s.is_some_and(|it| now.as_secs() < it.get().into())
+                || self.holders.iter().any(|it| it.may_be_retry.is_some())
                 || grace.is_some_and(|it| it.covers(now, self.expires_at)))
     }
 
@@ -119,7 +123,19 @@ impl Record {
 
     pub(super) fn forget_grace(&mut self) {
         self.kept_until_s = None;
+        self.holders.iter_mut().for_each(|it| it.may_be_retry = None);
         self.owner.iter_mut().for_each(|it| it.is_sampled = None);
+    }
+
+    pub(super) fn may_be_retried_at(&self, lease: LeaseId) -> bool {
+        self.holders.iter().any(|it| it.lease == lease && it.may_be_retry.is_some())
+    }
+
+    /// Forgets an answer that has only grace left.
+    pub(super) fn end_grace(&mut self, now: Duration) {
+        if self.has_lapsed(now) {
+            self.forget_body();
+        }
     }
 
     fn forget_body(&mut self) {
@@ -156,9 +172,10 @@ impl Record {
         }
         let result = self.set_body(body);
         let has_body = body.is_some() && result.is_ok();
+        let may_be_retry = (body.is_none() && self.is_sampled()).then_some(true);
         match self.holders.iter_mut().find(|it| it.lease == lease) {
-            Some(holder) => holder.has_body |= has_body,
-            None => self.holders.push(Holder { lease, has_body }),
+            Some(it) => (it.has_body, it.may_be_retry) = (it.has_body || has_body, may_be_retry),
+            None => self.holders.push(Holder { lease, has_body, may_be_retry }),
         }
         result
     }

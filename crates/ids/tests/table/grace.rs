@@ -56,3 +56,16 @@ fn under_earlier_rules_no_trace_of_it_is_left() {
     });
     assert_eq!(new.chunks(), old.chunks());
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it has no grace")]
+    fn an_answer_has_its_grace_beside_a_replica_of_the_last_release() {
+        let mut log = with_an_answer(Some(true));
+        log.settings.rules = 3;
+        log.pass(seconds(62));
+        assert!(is_kept(&log), "it has no grace");
+    }
+}

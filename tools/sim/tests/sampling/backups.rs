@@ -355,6 +355,15 @@ fn a_draining_holder_leaves_only_once_another_has_its_backups() {
 }
 
 #[test]
+fn the_backup_of_a_lost_gateways_stream_lasts_as_long_as_its_record() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    fleet.run(baton_protocol::GRACE_MAX / 4 * 3);
+    fleet.rest(OTHERS[0], &start).answer();
+}
+
+#[test]
 fn a_draining_holder_stays_for_the_resumes_of_a_lost_zone() {
     for (holder, other) in [(0, 1), (1, 0)] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();

@@ -153,12 +153,98 @@ fn retries_at_a_gateway_that_reaches_only_the_table_keep_their_answer() {
     assert_is_kept(&mut fleet, &start);
 }
 
+#[test]
+fn an_upload_that_turns_out_to_be_another_body_keeps_nothing() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.run(50 * SECOND);
+    let other = chat_of("id", TokenId(10));
+    let upload = fleet.ask_early("g1", &other);
+    fleet.run(SECOND);
+    fleet.whole("g1", &other).assert_failed_with("another body");
+    fleet.hang_up_after(upload, 0);
+    fleet.run(30 * SECOND);
+    assert_is_new(&mut fleet, &start);
+}
+
+#[test]
+fn later_choices_do_not_outlive_the_first() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.kill("g2");
+    let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+    fleet.run(66 * SECOND);
+    fleet.first_tokens("g1", &chat_of("id", TokenId(10)));
+    fleet.run(66 * SECOND);
+    choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
+}
+
+#[test]
+fn a_new_table_does_not_bring_a_cancelled_answer_back() {
+    let mut fleet = Fleet::new(&PAIR);
+    let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+    cancel_and_lose_the_table(&mut fleet);
+    choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
+}
+
+#[test]
+fn a_drain_does_not_wait_for_an_answer_that_has_only_grace_left() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.first_tokens("g0", &chat());
+    fleet.kill("g2");
+    fleet.run(80 * SECOND);
+    fleet.restart_decodes();
+    fleet.whole("g0", &chat_of("other", TokenId(10))).answer();
+    fleet.gateways.get_mut("g0").unwrap().drain();
+    fleet.run(6 * SECOND);
+    assert!(fleet.gateways["g0"].is_idle());
+}
+
+fn cancel_and_lose_the_table(fleet: &mut Fleet) {
+    fleet.run(SECOND);
+    fleet.cancel("g1", &chat());
+    fleet.run(SECOND);
+    fleet.cut_off(TABLE);
+    fleet.run(66 * SECOND);
+    fleet.lose_the_table();
+    fleet.heal();
+    fleet.run(65 * SECOND);
+}
+
+#[track_caller]
+fn assert_is_new(fleet: &mut Fleet, start: &Client) {
+    let again = fleet.whole("g1", &start.chat).answer();
+    assert!(!again.starts_with(&start.tokens), "it got the old text");
+}
+
 fn second_choice() -> Chat {
     Chat { key: chat().key.of_choice(chat().body, 1), ..chat() }
 }
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "it got the old text")]
+    fn a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.run(SECOND);
+        fleet.sever("g0", TABLE);
+        cancel_and_lose_the_table(&mut fleet);
+        assert_is_new(&mut fleet, &start);
+    }
+
+    #[test]
+    #[should_panic(expected = "cannot be")]
+    fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.kill("g2");
+        fleet.whole("g0", &chat()).answer();
+        fleet.run(75 * SECOND);
+        fleet.start("g0");
+        fleet.restart_decodes();
+        fleet.whole("g1", &chat()).answer();
+    }
 
     #[test]
     #[should_panic(expected = "cannot be")]

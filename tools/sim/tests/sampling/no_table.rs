@@ -174,6 +174,33 @@ fn a_stream_does_not_go_on_once_a_rival_with_a_stream_of_its_own_has_died_with_t
     assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
 }
 
+fn lose_an_unlisted_rival(moves: bool, outage: Duration) {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+    let start = fleet.read(client, 10);
+    fleet.sever("g0", TABLE);
+    fleet.start("g2");
+    if moves {
+        fleet.sever("g2", fleet.busy_decode());
+    }
+    fleet.run(SECOND / 5);
+    let rival = fleet.resume("g2", &start);
+    let told = fleet.read(rival, 100).tokens;
+    assert!(told.len() >= 100);
+    fleet.kill("g2");
+    fleet.run(outage);
+    fleet.lose_the_table();
+    fleet.heal();
+    let own = fleet.read_all(client).tokens;
+    assert!(told.starts_with(&own) || own.starts_with(&told), "it had two endings");
+}
+
+#[test]
+fn a_stream_has_one_ending_though_its_lost_rival_was_never_on_the_roster() {
+    lose_an_unlisted_rival(false, Duration::ZERO);
+    lose_an_unlisted_rival(true, 3 * SECOND);
+}
+
 #[test]
 fn a_stream_goes_on_if_its_rival_never_won_and_has_reached_the_new_table() {
     let mut fleet = Fleet::new(&PAIR);
@@ -216,6 +243,12 @@ fn a_stream_outlives_a_pause_of_its_decode_just_as_the_table_goes() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "it had two endings")]
+    fn a_stream_has_one_ending_though_a_rival_and_the_table_came_and_went_in_three_seconds() {
+        lose_an_unlisted_rival(true, Duration::ZERO);
+    }
 
     #[test]
     #[should_panic(expected = "so this answer cannot go on")]
