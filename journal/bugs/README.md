@@ -355,6 +355,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An RDMA worker kept a stale address](an-rdma-worker-kept-a-stale-address.md)
 - [A cancel was dropped if its sender did not wait](a-cancel-whose-sender-did-not-wait.md)
 - [A refusal was lost behind its upload, and other faults of HTTP](small-faults-of-http.md)
+- [Trailers took a gateway past its limit of memory](trailers-passed-the-limit-of-memory.md)
+- [An upload with no key held up a drain](an-upload-with-no-key-held-a-drain.md)
 - [A new cancel was taken for an old one](a-new-cancel-was-taken-for-an-old-one.md)
 - [An upload missed its cancel](an-upload-missed-its-cancel.md)
 - [An upload with no ID was told to send no ID](an-upload-with-no-id-needed-the-table.md)

@@ -7,7 +7,7 @@
 **The cause.** The kernel says only when a connection's last bytes came, and those may be a ping behind an old cancel. So every cancel over HTTP/2 was of unknown age.
 
 **The fix.** A connection keeps a time after which all of its unread requests came ([`freshness.rs`](../../crates/openai/src/http/http2/freshness.rs)). At first that is when the kernel opened it. Every 20 s it looks whether it has read all, and after a long pause that look is due at once.
-A cancel that comes before that look, on a connection from before the pause's last 30 s, cannot be told from an old one. It was sent to a paused gateway, and still gets 503.
+A cancel that comes before that look, on a connection from before the pause's last 30 s, cannot be told from an old one. It was sent to a paused gateway, and still gets 503, which is a known issue.
 
 **Other options.** To note each read that empties the socket does not help a quiet connection, which has had none. The answer to a ping shows that the client is still there, but not when it sent its cancel.
 

@@ -20,6 +20,6 @@ An upload that the table has no room for gets `unavailable`, and none is left de
 The first guess was that the table's client, which shares out opens and puts cancels first, needed no help. But a cancel cannot pass commands that have been numbered.
 To listen only at the upload's own gateway is free, but misses a cancel at another.
 
-**The test.** `a_cancel_ends_an_upload_however_many_its_tenant_has`, which was expected to fail.
+**The test.** `a_cancel_ends_an_upload_however_many_its_tenant_has`, which was expected to fail. `a_tenants_burst_of_uploads_is_spread_out_and_takes_no_others_turns` replaces the test of the old limit.
 
 **The cost.** Each slow upload leases 1 KiB, and costs the table a command, or two if it is abandoned. If a tenant begins over 4,000 at one instant, the last hear of a cancel late, by 40 ms for each further thousand.

@@ -20,10 +20,12 @@ The tests are those of `early_refusals`.
 | A half-close did not stop a stream if a CRLF followed the request | Hyper stops looking once it has read ahead | The gateway watches for the whole answer | `closing_half_of_a_connection…` |
 | An upload was closed to make room | Only an answer that was still being rendered made a connection busy | So do a body, and the rest of a whole answer | `an_upload_is_not_closed_to_make_room` |
 | An idle HTTP/2 client added 60 s to a drain | It reads only when it has a request, so it never answered the GOAWAY's ping | It has 2 s | `a_drain_does_not_wait_for_an_idle_http2_client…` |
-| 120 headers got a 431 | Hyper allows 100 | 2,048 | `a_head_may_have_as_many_headers_as_fit` |
+| 120 headers got a 431 | Hyper allows 100 | 128, [once 2,048](trailers-passed-the-limit-of-memory.md) | `a_head_may_have_120_headers` |
 | A cancel got a 400 for its own `X-Request-Id` | Every route checked it | Only those that use it do | `a_bad_request_id_fails_only…` |
 | A quoted `Idempotency-Key` got a 400 | Its standard has the quotes | They are skipped | `an_idempotency_key_may_have…` |
 | `"tool_choice": "\u0061uto"` got a 400 | A borrowed string can have no escape | It is copied then | `what_ordinary_clients_write_is_served` |
+
+A bad ID still gets its 400. The quotes of an `Idempotency-Key` are that header's syntax and no part of the ID, and the check listed their 400 as a fault, so they stay accepted.
 
 **A wrong first version** stopped watching for a hang-up once a drain had begun, so that drain never ended. `a_draining_gateway_takes_nothing_new_and_finishes_what_it_has` caught it.
 

@@ -88,6 +88,21 @@ fn a_drain_does_not_wait_for_an_idle_http2_client_that_answers_no_ping() {
     socket.read_to_end(&mut Vec::new()).expect("it is still open");
 }
 
+#[test]
+fn a_drain_does_not_wait_for_an_upload_with_no_key() {
+    let keys = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&keys, "ada sk-1\n").unwrap();
+    let (_etcd, _workers, gateway) =
+        fleet_with_gateway("quillmark", &format!("1h --api-keys {}", keys.path().display()));
+    let head = format!("{CHAT_HEAD}Content-Length: 20\r\n\r\n");
+    let mut socket = connect_and_send(gateway.address("http"), head.as_bytes());
+    socket.peek(&mut [0]).unwrap();
+    gateway.drain();
+    // A body may pause for 10 s.
+    socket.set_read_timeout(Some(Duration::from_secs(8))).unwrap();
+    socket.read_to_end(&mut Vec::new()).expect("it is still open");
+}
+
 fn assert_no_wait_for_an_upload(framing: &str, body: &[u8], patience: Duration) {
     let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
     let chat = Chat::new(1, 1);

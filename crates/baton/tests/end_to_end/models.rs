@@ -225,6 +225,16 @@ fn up_refuses_models_that_do_not_add_up() {
 
 #[test]
 fn a_tenant_whose_connections_are_all_for_one_model_may_open_more_for_another() {
+    assert_a_flood_leaves_room_for_another_model(|api| streams_of(api, "a", 200));
+}
+
+fn streams_of(api: Gateway, model: &str, count: usize) -> Vec<(u16, impl Sized + use<>)> {
+    let sent =
+        Vec::from_iter((0..count).map(|_| api.send(&Chat::new(1, ENDLESS).of_model(model, 0))));
+    sent.into_iter().map(|it| it.reply()).map(|it| (it.status, it)).collect()
+}
+
+fn assert_a_flood_leaves_room_for_another_model<T>(flood: impl FnOnce(Gateway) -> T) {
     let members = NamedTempFile::new().unwrap();
     let [[ap, ad], [bp, bd]] = ["a", "b"].map(|name| {
         ["prefill", "decode"].map(|role| {
@@ -235,12 +245,28 @@ fn a_tenant_whose_connections_are_all_for_one_model_may_open_more_for_another() 
     let node =
         Lone::start(&format!("gateway --memory-mib 16 --members {}", members.path().display()));
     let api = node.ready_api();
-    let [_flood, others] = [("a", 200), ("b", 60)].map(|(model, streams)| {
+    for model in ["a", "b"] {
         wait_until_served(&node, model);
-        let sent = Vec::from_iter(
-            (0..streams).map(|_| api.send(&Chat::new(1, ENDLESS).of_model(model, 0))),
-        );
-        Vec::from_iter(sent.into_iter().map(|it| it.reply()))
-    });
-    assert!(others.iter().all(|it| it.status == 200), "one model's streams kept out another's");
+    }
+    let _flood = flood(api);
+    assert!(
+        streams_of(api, "b", 60).iter().all(|(status, _)| *status == 200),
+        "one model's streams kept out another's"
+    );
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "kept out another's")]
+    fn a_tenants_uploads_for_one_model_leave_it_room_for_another() {
+        let start =
+            format!("{}Content-Length: 40000\r\n\r\n{{\"model\":\"a\",", crate::support::CHAT_HEAD);
+        assert_a_flood_leaves_room_for_another_model(|api| {
+            [(); 200].map(|()| {
+                crate::support::connect_and_send(&api.address.to_string(), start.as_bytes())
+            })
+        });
+    }
 }

@@ -274,7 +274,11 @@ fn assert_room_comes_back(fleet: &Fleet) {
     let began = Instant::now();
     wait_until("room", || {
         assert!(began.elapsed() < Duration::from_secs(20), "it has used up the limit");
-        (0..2).all(|index| has_room(gateway(fleet, index)))
+        // The gateway that served it needs no report.
+        let is_due = began.elapsed() > Duration::from_secs(1);
+        let has_given_back = has_room(gateway(fleet, 0));
+        assert!(has_given_back || !is_due, "it has used up the limit");
+        has_given_back && has_room(gateway(fleet, 1))
     });
 }
 
@@ -288,4 +292,16 @@ fn a_whole_answer_that_is_cut_off_just_before_its_end_still_counts() {
     drop(reply);
     sleep(Duration::from_millis(200));
     assert!(!has_room(gateway(&fleet, 0)));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it has used up the limit")]
+    fn a_whole_answer_that_is_cut_off_after_one_byte_counts_no_more_than_in_the_bill() {
+        let (fleet, _keys) = instant_fleet_with_limit(2000);
+        cut_off(&fleet, &Chat::new(1, 2100).key("sk-1").with("stream", false), 1);
+        assert_room_comes_back(&fleet);
+    }
 }

@@ -74,3 +74,39 @@ async fn take_turn(turns: &'static Semaphore) {
         drop(turn);
     });
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    async fn time_for_turns(tenant: u8, turns: usize) -> Duration {
+        let began = Instant::now();
+        for _ in 0..turns {
+            Listener::wait_for_turn(Tenant(std::array::from_fn(|_| tenant))).await;
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenants_burst_of_uploads_is_spread_out_and_takes_no_others_turns() {
+        let burst = tokio::spawn(time_for_turns(201, 10 * TURNS + 1));
+        sleep(INTERVAL / 2).await;
+        assert_eq!(time_for_turns(202, TURNS).await, Duration::ZERO);
+        assert!(burst.await.unwrap() >= 10 * INTERVAL);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[tokio::test(start_paused = true)]
+        #[should_panic(expected = "the last listens late")]
+        async fn ten_thousand_uploads_at_once_all_listen_for_their_cancels_in_time() {
+            assert!(
+                time_for_turns(203, 10_000).await <= Duration::from_millis(200),
+                "the last listens late"
+            );
+        }
+    }
+}

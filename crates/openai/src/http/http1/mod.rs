@@ -25,8 +25,8 @@ use crate::limits::Connection;
 use crate::routes::Api;
 use crate::{body, headers};
 
-/// As many as fit in a head, unless they are next to empty. Hyper's own limit is 100.
-const HEADERS_MAX: usize = BUFFER_BYTES_MAX / 8;
+/// Hyper allows as many trailers, which take 100 bytes each and are charged to nobody. Its own limit is 100.
+const HEADERS_MAX: usize = 128;
 
 pub(super) async fn serve(
     io: impl Io,
@@ -56,7 +56,7 @@ pub(super) async fn serve(
         reader.note_request(call.account());
         let turn = poll_fn(|context| reader.poll_turn(context));
         Box::pin(async move {
-            let is_cancel = call.is_cancel();
+            let (is_cancel, has_tenant) = (call.is_cancel(), call.tenant.is_some());
             let respond = async {
                 // One read may have brought hundreds of requests.
                 turn.await;
@@ -79,7 +79,10 @@ pub(super) async fn serve(
                 // The next request can be found only if the rest is sure to come, and has a known length.
                 is_last |=
                     expects_continue || rest.is_none_or(|it| limit.check(it as usize).is_err());
-                *discarding.lock() = Some(tokio::spawn(body::discard(body, limit)));
+                // A client with no valid key may not hold up a drain.
+                let stop = if has_tenant { Default::default() } else { connection.closing.clone() };
+                let discard = stop.run_until_cancelled_owned(body::discard(body, limit));
+                *discarding.lock() = Some(tokio::spawn(discard));
             }
             if let Ok(response) = &mut response
                 && is_last
