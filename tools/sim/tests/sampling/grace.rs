@@ -225,6 +225,22 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "it got the old text")]
+    fn a_conflict_does_not_keep_the_later_choices_of_an_earlier_answer() {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.kill("g2");
+        let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+        fleet.run(66 * SECOND);
+        fleet.first_tokens("g1", &chat_of("id", TokenId(10)));
+        fleet.run(30 * SECOND);
+        let [first, second] = [chat(), second_choice()].map(|it| fleet.ask("g1", &it));
+        fleet.read_all(first).assert_failed_with("another body");
+        fleet.hang_up_after(second, 0);
+        fleet.run(36 * SECOND);
+        choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
+    }
+
+    #[test]
+    #[should_panic(expected = "it got the old text")]
     fn a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel() {
         let mut fleet = Fleet::new(&PAIR);
         let start = fleet.first_tokens("g0", &chat());
