@@ -375,6 +375,10 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Pages crossed between small zones](pages-crossed-small-zones.md)
 - [A worker turned to decode in the middle of a long prompt](a-worker-turned-to-decode-in-a-long-prompt.md)
 - [A redrawn grid looked like a gateway's death](a-redrawn-grid-looked-like-a-death.md)
+- [A stray worker answered during a pause](a-stray-worker-answered-during-a-pause.md)
+- [The last worker lost a stream that it had paused](the-last-worker-lost-a-stream-that-it-paused.md)
+- [An empty pool starved a long prompt](an-empty-pool-starved-a-long-prompt.md)
+- [A worker's own dial hides a firewall](a-workers-own-dial-hides-a-firewall.md)
 - [Floods that no limit counted made every cancel late](floods-that-no-limit-counted.md)
 - [Late cancels that stay, and why](late-cancels-that-stay.md)
 - [A tenant's flood for one model got it refused by another](one-models-flood-refused-another.md)

@@ -15,3 +15,5 @@ A goodbye at once would be simpler. But if that gateway then died or drained, th
 **The cost.** Such a link lasts 65 s after its last stream. Links to caches give way to it. A gateway that is past its limit of 900 links even so, as after a large zone's loss, hangs up as before, and a drain within the next 30 s then waits.
 
 **The test.** `a_worker_that_leaves_the_gateways_rows_is_told_goodbye_once_its_logs_have_expired`.
+
+**Still open** past the limit of links. Keeping the link would break that limit, and an early goodbye could lose an answer, where the wait loses only time. `a_gateway_that_is_past_its_limit_of_links_says_goodbye_too` is expected to fail.

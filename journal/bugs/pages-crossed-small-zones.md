@@ -16,3 +16,5 @@ Its control seemed to show a second cause, but had its three further decode work
 **The cost.** Such a prompt's first token is later, though within its objective, and the lender's streams are slower meanwhile. [Goodput](../goodput-after-the-fixes-to-roles.md) has fleets with zones.
 
 **The test.** `pages_stay_in_small_zones_while_their_roles_change`.
+
+**Still open** for [a fleet at its limit](../goodput-after-the-fixes-to-roles.md), where 10% crossed. A prompt that has a cache may leave a full zone to save 0.4 s. Forbidding that would compute it again just when the fleet has no time to spare, and has not been tried. `cached_prompts_stay_in_their_zone_in_a_fleet_that_is_near_its_limit` is expected to fail.

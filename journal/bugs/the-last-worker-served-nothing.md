@@ -24,3 +24,5 @@ A worker that has been alone for 5 s dials its own NIC, and then counts as reach
 
 Two checks demanded the old behaviour. `with_no_decode_node_a_gateway_is_unhealthy_and_says_unavailable` now has fixed roles.
 The simulator's `stages.rs` allows one machine for both stages only if, by the messages on the wire, its gateway hears no other with those weights.
+
+**Still open.** A request that the pool holds only once needs that second way for pages, which is no small change. `the_last_worker_serves_a_request_that_its_pool_holds_only_once` is expected to fail.

@@ -100,10 +100,12 @@ impl Room {
         holdings: impl Iterator<Item = (Account, f64)>,
     ) -> bool {
         let left = pool.available.saturating_sub(new_pages + pool.size / SLACK_DIVISOR);
-        let is_long = new_pages * pool.page_tokens >= LONG_PROMPT_TOKENS;
-        let kept_for = if is_long { KEPT_FROM_LONG_PROMPTS_FOR } else { KEPT_FOR };
-        let earlier = self.asked_earlier.iter().take_while(|_| is_long);
-        let others = self.asked.iter().chain(earlier).filter(|(other, (at, _))| {
+        let is_long = |pages: usize| pages * pool.page_tokens >= LONG_PROMPT_TOKENS;
+        let earlier = self.asked_earlier.iter().take_while(|_| is_long(new_pages));
+        let others = self.asked.iter().chain(earlier).filter(|(other, (at, wanted))| {
+            // A long prompt that may come has no better claim than one that is here.
+            let goes_first = is_long(new_pages) && !is_long(*wanted);
+            let kept_for = if goes_first { KEPT_FROM_LONG_PROMPTS_FOR } else { KEPT_FOR };
             **other != account && other.class == account.class && now - *at < kept_for
         });
         let mut shut_out = others.filter(|(_, (_, wanted))| *wanted > left).peekable();
@@ -125,6 +127,35 @@ impl Room {
             };
             !shares.is_within_equal(account, pages as f64)
                 && shut_out.any(|(&other, &(_, wanted))| gives_way_to(other, wanted as f64))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Tenant;
+
+    use super::*;
+
+    /// From an empty pool of 20,000 pages, 5 s after another tenant asked for `earlier_pages`.
+    fn is_kept_out(pages: usize, earlier_pages: usize) -> bool {
+        let [one, other] = [b"a", b"b"].map(|it| Account::ordinary(Tenant::named(it)));
+        let (mut room, size) = (Room::default(), 20_000);
+        room.note(Duration::ZERO, other, earlier_pages);
+        let pool = PoolSpace { page_tokens: 16, size, whole_size: size, available: size };
+        room.is_kept_from(Duration::from_secs(5), one, pages, pages, pool, std::iter::empty())
+    }
+
+    #[test]
+    fn an_empty_pool_is_not_kept_from_one_long_prompt_for_another() {
+        assert!(!is_kept_out(12_500, 7500));
+    }
+
+    mod known_issues {
+        #[test]
+        #[should_panic(expected = "an empty pool refused it")]
+        fn a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones() {
+            assert!(!super::is_kept_out(16_000, 4000), "an empty pool refused it");
         }
     }
 }

@@ -111,6 +111,7 @@ fn the_last_worker_fences_the_pages_that_it_sends_itself() {
             let at_ms = 2000 + 100 * round;
             scenario = scenario.asking(at_ms..at_ms + 3, Some(round % 12));
         }
+        scenario.scripts.iter_mut().for_each(|it| it.plan.max_tokens = 60);
         let decode = scenario.setup.with_role(Role::Decode).next().unwrap();
         let report = scenario.with(500..20_000, Harm::Kill(decode)).run(false);
         assert_eq!(report.problems.first(), None);
@@ -131,5 +132,33 @@ fn a_worker_does_not_turn_to_decode_in_the_middle_of_a_long_prompt() {
         let records = scenario.play().1;
         let bad = records.iter().filter(|it| is_good(it) != Some(true));
         assert_eq!(bad.count(), 0, "from second {second}");
+    }
+}
+
+mod known_issues {
+    use baton_lab::traffic::Part;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was not served")]
+    fn the_last_worker_serves_a_request_that_its_pool_holds_only_once() {
+        let scenario = elastic(1, 1, 400).loaded(1.0, [4000, 5], 5..6);
+        let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+        let records = scenario.with(2000..100_000, Harm::Kill(prefill)).play().1;
+        assert!(is_finished(&records[0]), "it was not served");
+    }
+
+    #[test]
+    #[should_panic(expected = "of page bytes crossed")]
+    fn cached_prompts_stay_in_their_zone_in_a_fleet_that_is_near_its_limit() {
+        let mut scenario = elastic(3, 6, 20_000).loaded(24.0, [2000, 250], 1..21);
+        scenario.setup.zones = 3;
+        for (number, script) in (0..).zip(&mut scenario.scripts) {
+            script.plan.prompt.insert(1, Part::Words { seed: (number % 4) << 40, count: 14_000 });
+        }
+        let hits = scenario.play().0.network.hits;
+        let percent = 100 * hits.page_bytes_across_zones / hits.page_bytes;
+        assert!(percent < 5, "{percent}% of page bytes crossed");
     }
 }

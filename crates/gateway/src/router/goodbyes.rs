@@ -59,6 +59,11 @@ mod tests {
 
     #[test]
     fn a_worker_that_leaves_the_gateways_rows_is_told_goodbye_once_its_logs_have_expired() {
+        assert_eq!(hang_ups_after_a_redraw(1.0), 60);
+    }
+
+    /// Each must follow a goodbye. The model has that share of the gateway's links.
+    fn hang_ups_after_a_redraw(fleet_share: f32) -> usize {
         let mut router = idle_fleet_of(120, false);
         let mut members = Vec::from_iter(router.links.iter().map(|it| it.member.clone()));
         for link in Vec::from_iter(router.links.iter().map(|it| it.id)) {
@@ -67,6 +72,7 @@ mod tests {
         }
         members.extend((0..6).map(|it| Member::new(format!("g{it}"), Role::Gateway, "")));
         router.handle_members(Duration::ZERO, &members);
+        router.fleet_share = fleet_share;
         let everyone = Reply::Present(members.iter().map(Member::id).collect());
 
         let (mut told, mut hung_up) = (BTreeSet::new(), 0);
@@ -92,6 +98,14 @@ mod tests {
                 }
             }
         }
-        assert_eq!(hung_up, 60);
+        hung_up
+    }
+
+    mod known_issues {
+        #[test]
+        #[should_panic(expected = "it would take that for a death")]
+        fn a_gateway_that_is_past_its_limit_of_links_says_goodbye_too() {
+            assert!(super::hang_ups_after_a_redraw(0.1) >= 60);
+        }
     }
 }

@@ -132,3 +132,59 @@ fn streams_are_not_packed_onto_a_worker_that_has_a_long_prompt() {
         assert_eq!(Vec::from_iter(decoding.map(|it| &*it.member.name)), [idle]);
     }
 }
+
+#[test]
+fn a_stray_worker_with_other_weights_gets_no_new_request_while_the_pair_is_silent() {
+    let mut router = fleet(1, 2, |name, info, _| {
+        info.capabilities.sends_to_itself = Some(true);
+        if name == "d1" {
+            (info.layout, info.weights) = ("other".into(), Some(1));
+        }
+    });
+    router.links.iter_mut().for_each(|it| it.is_silent = *it.member.name != *"d1");
+    assert!(decodes_chosen(&router).is_empty() && !router.is_ready());
+}
+
+#[test]
+fn the_last_worker_begins_no_stream_that_it_could_not_compute_again() {
+    let router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
+    let route = |tokens_max| router.route(NOW, &super::Demand { tokens_max, ..demand_of(0) });
+    assert!(route(50_000).is_ok());
+    assert_eq!(route(50_001), Err(super::NoRoute::NoWorkers));
+}
+
+mod known_issues {
+    use baton_protocol::Call;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no other worker dialled it")]
+    fn a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come() {
+        let mut router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
+        let first = router.links.iter().next().unwrap().id;
+        router.handle_reply(NOW, first, &Reply::NicUnreached("nic".into()));
+        let both = [("d0", Role::Decode), ("p0", Role::Prefill)];
+        let both = both.map(|(name, role)| Member::new(name, role, name));
+        for now in (1..200).map(|it| NOW + it * Duration::from_millis(100)) {
+            if now == NOW + Duration::from_secs(10) {
+                router.handle_members(now, &both);
+            }
+            router.tick(now);
+            for action in Vec::from_iter(router.poll_actions()) {
+                let (link, reply) = match action {
+                    Action::Dial(link, _) => {
+                        router.handle_link_up(now, link);
+                        (link, welcome(false))
+                    }
+                    Action::Call(link, Call::DialNic(_)) if link != first => return,
+                    Action::Call(link, Call::DialNic(_)) => (link, Reply::NicReached),
+                    Action::Call(link, _) => (link, Reply::Load(Load::default())),
+                    _ => continue,
+                };
+                router.handle_reply(now, link, &reply);
+            }
+        }
+        panic!("no other worker dialled it");
+    }
+}

@@ -4,7 +4,7 @@
 //! like any others, and its pool must hold the sequence twice.
 
 use baton_protocol::{EngineDigest, Priority};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::choice::{Choice, WorkerLink};
 use super::worker::Worker;
@@ -23,11 +23,22 @@ pub(super) fn last_of_their_weights(links: &Links<Worker>) -> impl Iterator<Item
     able.map(|(it, _)| it).filter(move |it| counts[&it.node.engine] == 1)
 }
 
+/// Whether two workers with other weights are listed, though they may be away. New requests are then
+/// theirs, since this one may have been given its weights by mistake.
+pub(super) fn is_outnumbered(last: &Link<Worker>, links: &Links<Worker>) -> bool {
+    let listed = links.iter().filter(|it| it.node.is_listed).filter_map(|it| it.node.engine);
+    let mut seen = FxHashSet::default();
+    listed.filter(|&it| Some(it) != last.node.engine).any(|it| !seen.insert(it))
+}
+
 impl<'a> Choice<'a> {
     /// For a demand that no two workers can serve.
     pub(super) fn route_within_the_last(self) -> Result<Route, NoRoute> {
         let mut no_route = NoRoute::NoWorkers;
         for (choice, last) in self.with_each_last_worker() {
+            if self.demand.engine.is_none() && is_outnumbered(last, self.links) {
+                continue;
+            }
             match choice.route_through(last.id.node) {
                 Ok(route) => return Ok(route),
                 // It is too large only until a second worker comes.

@@ -16,7 +16,7 @@ use baton_protocol::{Call, NodeId, Role};
 use super::Router;
 use super::choice::WorkerLink;
 use super::groups::GroupId;
-use super::last_worker::last_of_their_weights;
+use super::last_worker::{is_outnumbered, last_of_their_weights};
 use super::worker::Worker;
 use crate::links::Link;
 
@@ -56,7 +56,7 @@ impl Router {
     pub(super) fn working_alone(&self) -> impl Iterator<Item = &Link<Worker>> {
         let has_a_pair = self.staffs().values().any(Staff::has_both_stages);
         let last = (!has_a_pair).then(|| last_of_their_weights(&self.links));
-        last.into_iter().flatten().filter(|it| it.takes_work())
+        last.into_iter().flatten().filter(|it| it.takes_work() && !is_outnumbered(it, &self.links))
     }
 
     /// For an operator.
