@@ -14,3 +14,16 @@ Both commits had the `quick` profile, and ran in turn on 32 quiet cores of an AM
 The medians of CPU differ by 1.6%, which is within the noise. This is the fake model, whose tokens never wait for a backup, so it says nothing of [a sampled answer's cost](sampled-answer-backups.md).
 
 A first try drew its own seeds, and allowed each run only 120 s. That cut off one old run and two new ones. The others took 26.86 and 31.82 µs before, and 30.11 after.
+
+## With the fixes to roles, shares and cancels
+
+The same, with `--duration 20s`. Every run was again 100% good, with no wrong token.
+
+| | 0e5492c2 | 2f0a74d5 |
+|---|---|---|
+| CPU for a token, µs | 30.44, 28.70, 32.68 | 29.83, 32.05, 31.08 |
+| First token at p99, ms | 136, 123, 135 | 125, 121, 130 |
+| Slowest cancel, ms | 18.5, 15.3, 16.6 | 20.2, 20.6, 18.7 |
+| Memory for a stream, KiB | 96.3, 96.2, 95.9 | 102.7, 102.6, 102.8 |
+
+CPU is within the noise. The gateways take 6 KiB more for each stream, and which fix does that was not traced.
