@@ -16,6 +16,8 @@ An exclusive bound becomes the next double, so `1e-400` does not pass for a posi
 
 The first version computed with fractions, and twelve exclusive ranges took 0.5 s to convert, where a trial allows 0.2 s. With decimals, forty take 0.49 s, and took 1.34 s before the fix. Forty inclusive ones take 0.15 s, and took 0.41 s.
 
-**What is left.** `1500e-9` and `0.05e3` still have no exponent to go on with.
+**What is left.** `1500e-9` and `0.05e3` still have no exponent to go on with. No grammar can mend that for every mantissa: under a maximum of 1, a 1 with n zeros needs an exponent of at most -n, and no context-free grammar can compare a count of letters with a number in decimal.
+More places would only move the limit. Each costs about 0.7 ms for each range, of a trial's 200, and takes away steering: under a maximum of 2,000, a model that begins `5000` would be forced on to `5000e-1`.
+To allow any exponent after such a mantissa, and leave the range to the gateway's check, would make the grammar wider than its schema, which `test_random_answers_to_random_schemas_satisfy_them` forbids.
 
 **The tests.** All 68 cases of `test_ranges.py` failed before. They compare the grammar with a validator, in every spelling, at each bound and the doubles beside it. The check's own script was not run again.

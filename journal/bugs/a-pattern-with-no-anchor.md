@@ -8,7 +8,7 @@
 
 **The fix.** [Each branch gets any text](../../python/baton_kv/patterns.py) at an end that has no anchor, in `pattern` and in `patternProperties`. A 400 would have been simpler, but would refuse schemas such as `[a-z]+` that work today.
 Where xgrammar makes no automaton, that text leaves out what JSON must escape, or it could run past its quote.
-The first fix still kept a quote or a newline out of a JSON string with `\S`, since xgrammar's patterns match no escape. So [rules of their own](../../python/baton_kv/grammars.py) allow those at an open end of an automaton.
+The first fix still kept a quote or a newline out of a JSON string with `\S`, since xgrammar's patterns match no escape. So rules of their own allowed those at an open end of an automaton, until [a later fix](a-pattern-that-allowed-no-escape.md) replaced them.
 
 In XML, the text before and after a match can together spell the closing tag, and so take the next argument for more of the string. Only the grammar held `format`, so the gateway now checks that too if such a tool has a pattern.
 

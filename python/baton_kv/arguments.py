@@ -8,6 +8,7 @@ import re
 import sys
 
 from .lengths import COUNTED, Rules, between_tags, written
+from .letters import class_of, has, ranges_of
 
 PADDING = r" \[ \\n\\r\\t\]\* "
 END_TAG = r'"(?:</parameter>|</arg_value>|</cofl:value>|<\|close\|>argument<\|sep\|>'
@@ -25,13 +26,8 @@ ANY_LETTER = r"(([\0-\U0010ffff]))"
 # A literal, a class, or a name.
 WORD = re.compile(r'"(?:\\.|[^"\\])*"|\[(\^?)((?:\\.|[^]\\])*)\]|([A-Za-z_][\w.-]*)')
 CLASS = r"\[(?:\\.|[^]\\])*\]"
-LETTER = r"\\x..|\\u.{4}|\\U.{8}|\\.|."
-RANGE = re.compile(rf"({LETTER})(?:-({LETTER}))?")
-ESCAPES = dict(zip("0abefnrtv", "\0\a\b\x1b\f\n\r\t\v", strict=True))
 LINE_ENDS = "\n\r\u2028\u2029"
 SPACES = "\u1680\u2028\u2029\u202f\u205f\u3000\ufeff" + "".join(map(chr, range(0x2000, 0x200B)))
-
-Ranges = list[tuple[int, int]]
 
 
 def narrowed_arguments(rules: str) -> str:
@@ -70,7 +66,7 @@ def _narrowed_rule(name: str, body: str) -> str:
     def narrowed_class(word: re.Match[str]) -> str:
         if not word[2]:
             return word[0]
-        ranges = _ranges(word[0])
+        ranges = ranges_of(word[0])
 
         def spans(letter: str) -> bool:
             return any(low < ord(letter) < high for low, high in ranges)
@@ -78,9 +74,9 @@ def _narrowed_rule(name: str, body: str) -> str:
         # `between_tags` allows it again.
         banned = "<" if is_counted else LINE_ENDS * (ranges == [(0, sys.maxunicode)])
         # Some form of `\S`.
-        if spans("\u2003") and not any(low <= 0xA0 <= high for low, high in ranges):
+        if spans("\u2003") and not has(ranges, "\xa0"):
             banned += SPACES
-        return _class(ranges, banned) if banned else word[0]
+        return class_of(ranges, banned) if banned else word[0]
 
     return WORD.sub(narrowed_class, body)
 
@@ -95,13 +91,13 @@ def _stopping_at(end: str, name: str, body: str) -> Rules:
 
     def rules_for(letters: str) -> str | None:
         """Each stands for a text whose last `matched` letters begin `end`."""
-        ranges, run = _ranges(letters), f"{name}_run_{len(rules)}"
-        if not all(any(low <= ord(it) <= high for low, high in ranges) for it in end):
+        ranges, run = ranges_of(letters), f"{name}_run_{len(rules)}"
+        if not all(has(ranges, it) for it in end):
             return None
-        rules[f"{run}_0"] = f'{_class(ranges, "<")}* ("" | "<" {run}_1)'
-        rules[f"{run}_some"] = f'{_class(ranges, "<")} {run}_0 | "<" {run}_1'
+        rules[f"{run}_0"] = f'{class_of(ranges, "<")}* ("" | "<" {run}_1)'
+        rules[f"{run}_some"] = f'{class_of(ranges, "<")} {run}_0 | "<" {run}_1'
         for matched, letter in enumerate(end[1:], 1):
-            ways = ['""', f'"<" {run}_1', f"{_class(ranges, '<' + letter)} {run}_0"]
+            ways = ['""', f'"<" {run}_1', f"{class_of(ranges, '<' + letter)} {run}_0"]
             ways += [rf'"\u{ord(letter):04x}" {run}_{matched + 1}'] * (matched < len(end) - 1)
             rules[f"{run}_{matched}"] = " | ".join(ways)
         return run
@@ -114,29 +110,3 @@ def _stopping_at(end: str, name: str, body: str) -> Rules:
     run = some and rules_for(some[1])
     body = f"{run}_some" if run else re.sub(rf"{CLASS}\*|{WORD.pattern}", stopped, body)
     return rules | {name: body}
-
-
-def _ranges(letters: str) -> Ranges:
-    members = letters[1:-1].removeprefix("^")
-    ranges = [(_code(low), _code(high or low)) for low, high in RANGE.findall(members)]
-    return _complement(ranges) if letters.startswith("[^") else ranges
-
-
-def _class(ranges: Ranges, banned: str) -> str:
-    holes = _complement(ranges) + [(ord(it), ord(it)) for it in banned]
-    kept = "".join(rf"\U{low:08x}-\U{high:08x}" for low, high in _complement(holes))
-    return f"[{kept}]"
-
-
-def _code(letter: str) -> int:
-    if len(letter) > 2:
-        return int(letter[1:].lstrip("xuU"), 16)
-    return ord(ESCAPES.get(letter[1:], letter[-1]))
-
-
-def _complement(ranges: Ranges) -> Ranges:
-    gaps, start = [], 0
-    for low, high in [*sorted(ranges), (sys.maxunicode + 1, 0)]:
-        gaps += [(start, low - 1)] if start < low else []
-        start = max(start, high + 1)
-    return gaps

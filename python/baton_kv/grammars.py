@@ -8,8 +8,8 @@ from typing import Any
 import xgrammar
 
 from .arguments import narrowed_arguments
-from .lengths import JSON_RULES, Rules, with_escapes, written
-from .patterns import ANY_TEXT, branches_of
+from .escapes import with_escapes_in_patterns
+from .lengths import Rules, with_escapes
 from .ranges import with_ranges
 
 # A string of limited length is made of these. JSON allows no control character at all.
@@ -19,21 +19,6 @@ ESCAPE_IN_NAME = re.compile(
     r'^(\S+_key[_\d]* ::= .*?) \| \("\\\\" \S*basic_escape\S* \S*basic_string_sub[_\d]*\)',
     re.MULTILINE,
 )
-
-# To xgrammar, only a few characters are spaces or end a line. These are the rest of ECMA-262's.
-LINE_ENDS = r"\\u2028\\u2029"
-SPACES = rf"\\u00a0\\u1680\\u2000-\\u200a{LINE_ENDS}\\u202f\\u205f\\u3000\\ufeff"
-NO_SPACE = rf"[^{SPACES}\\s]"
-# A rule has its pattern as a literal, in which each backslash is doubled.
-PATTERN = re.compile(r'(?<=Regex\(")(?:\\.|[^"\\])*(?=", json_string=true\))')
-LETTER = re.compile(r"\\\\(?:\\.|.)|\\.|.")
-ATOM = re.compile(rf"\[(?:(?!\])(?>{LETTER.pattern}))*\]|{LETTER.pattern}")
-PATTERN_RULE = re.compile(r'^(\S+) ::= (Regex\("(.*)", json_string=true\))$', re.MULTILINE)
-# The text of a JSON string up to an escape, and from one on.
-ESCAPED_TEXTS = {
-    "basic_to_escape": rf'"" | {CHARACTER}* "\\" basic_counted_escape basic_to_escape',
-    "basic_from_escape": r'"" | "\\" basic_counted_escape basic_uncounted',
-}
 
 DIGIT, MONTH = "(([0-9]))", '(("0" [1-9]) | ("1" [0-2]))'
 DAY = '(("0" [1-9]) | ([1-2] [0-9]) | ("3" [01]))'
@@ -102,7 +87,6 @@ BOUNDED_FORMATS = {
 def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
     rules = str(grammar)
     narrow = ESCAPE_IN_NAME.sub(r"\1", rules.replace(LOOSE_CHARACTER, CHARACTER))
-    narrow = PATTERN.sub(lambda it: ATOM.sub(_narrowed_atom, it[0]), narrow)
     bodies = _read(rules)
 
     def cured(text: str, part: str, wanted: tuple[str, ...], cure: str) -> str:
@@ -118,46 +102,13 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             cures = {f"{it} ::= {bodies[it]}": f"{it} ::= bounded_{format}" for it in names}
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
-    narrow = with_ranges(narrowed_arguments(with_escapes(narrow, _read(narrow), CHARACTER)))
-    narrow = _with_escapes_around_matches(narrow)
+    narrow = with_escapes_in_patterns(with_escapes(narrow, _read(narrow), CHARACTER))
+    narrow = with_ranges(narrowed_arguments(narrow))
     if narrow == rules:
         return grammar
     # xgrammar prints `ée` as `\xe9e`, and would read that as one letter.
     narrow = re.sub(r"\\.", lambda it: r"\u00" if it[0] == r"\x" else it[0], narrow)
     return xgrammar.Grammar.from_ebnf(narrow)
-
-
-def _with_escapes_around_matches(rules: str) -> str:
-    """In JSON, xgrammar's patterns match no escape, not even at an end where any text may stand."""
-
-    def opened(rule: re.Match[str]) -> str:
-        branches = ["".join(it) for it in branches_of(re.sub(r"\\(.)", r"\1", rule[3]))]
-        before = "basic_to_escape " * all(it.startswith(ANY_TEXT) for it in branches)
-        after = " basic_from_escape" * all(it.endswith(ANY_TEXT) for it in branches)
-        split = f"{rule[1]} ::= {before}{rule[1]}_match{after}\n{rule[1]}_match ::= {rule[2]}"
-        return split if before or after else rule[0]
-
-    if (new := PATTERN_RULE.sub(opened, rules)) == rules:
-        return rules
-    known, needed = _read(new), JSON_RULES | ESCAPED_TEXTS
-    return new + written({name: it for name, it in needed.items() if name not in known})
-
-
-def _narrowed_atom(atom: re.Match[str]) -> str:
-    def replaced(old: str, new: str) -> str:
-        return "".join(new if it == old else it for it in letters)
-
-    match letters := LETTER.findall(atom[0]):
-        case ["."]:
-            return f"[^{LINE_ENDS}]"
-        case [r"\\S"]:
-            return NO_SPACE
-        case ["[", "^", *_]:
-            return replaced(r"\\s", rf"{SPACES}\\s")
-        case ["[", *_] if r"\\S" in letters and r"\\s" not in letters:
-            others = replaced(r"\\S", r"\\d")
-            return f"({NO_SPACE}|{others})"
-    return atom[0]
 
 
 @cache

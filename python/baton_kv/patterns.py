@@ -29,7 +29,9 @@ SETS = SPACE_SETS | {".": r"^\n\r\u2028\u2029"}
 
 # Beyond that, or with a letter outside ASCII, xgrammar would let a class match a raw quote in JSON.
 REPEATS_MAX = 128
-ANY_TEXT, UNESCAPED_TEXT = r"[\s\S]*", r'[^"\\\u0000-\u001f]*'
+ANY_TEXT = r"[\s\S]*"
+# Stands for any text until `escapes` sees where it is. No client would repeat its members so.
+PADDING = r'[^"\\\u0000-\u001f\u0007\u0001\u0007]*'
 
 
 def respelled(kind: str, text: str) -> str:
@@ -48,7 +50,7 @@ def is_misread(lark: str) -> bool:
     return bool(re.search(r"(\\x\w\w|[\x7f-\xff])[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]", lark))
 
 
-def branches_of(pattern: str) -> list[list[str]]:
+def _branches(pattern: str) -> list[list[str]]:
     """The atoms of each of its outermost alternatives."""
     branches: list[list[str]] = [[]]
     depth = 0
@@ -78,11 +80,9 @@ def _with_patterns_respelled(schema: Schema) -> Schema:
 
 def _padded(pattern: str) -> str:
     """Matches all of each string that `pattern` finds something in. Trials refuse an inner anchor."""
-    is_ascii = pattern.isascii() and not re.search(r"\\[uU](?!00[0-7])", pattern)
-    text = ANY_TEXT if is_ascii and not has_a_long_repeat(pattern) else UNESCAPED_TEXT
     return "|".join(
-        text * (it[0] != "^") + "".join(it) + text * (it[-1] != "$") if it else text
-        for it in branches_of(pattern)
+        PADDING * (it[0] != "^") + "".join(it) + PADDING * (it[-1] != "$") if it else PADDING
+        for it in _branches(pattern)
     )
 
 

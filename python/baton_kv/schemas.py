@@ -12,6 +12,7 @@ from typing import Any
 from jsonschema import Draft202012Validator
 from xgrammar import Grammar, GrammarCompiler, GrammarMatcher, TokenizerInfo
 
+from .escapes import ESCAPED
 from .grammars import format_grammar, narrowed
 from .patterns import has_a_long_repeat
 from .ranges import BOUNDS, EXCLUSIVE, bounds_of
@@ -48,8 +49,6 @@ OVERLOOKED |= {"$comment", "$schema"}
 CUT_NAME = re.compile(r'[<>"]|^\s|\s$|^$')
 CUT_VALUE = re.compile(r"</(?:parameter|arg_value)>")
 
-# What a JSON string cannot hold without an escape.
-ESCAPED = ['"', "\\", *map(chr, range(32))]
 # What stands for one character in a pattern.
 ATOM = re.compile(r"\[(?:\\.|[^\\\]])*\]|\\x..|\\u....|\\.|[^()*+?{}|^$]", re.DOTALL)
 ENFORCED_FORMATS = ["date", "time", "date-time", "duration", "email", "hostname", "ipv4", "ipv6"]

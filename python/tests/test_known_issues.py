@@ -25,13 +25,6 @@ def test_a_number_with_a_bound_may_have_an_exponent_after_any_mantissa() -> None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_pattern_in_json_may_match_a_quote() -> None:
-    from test_ranges import judge
-
-    assert judge({"type": "string", "pattern": "^.*$"})(r'"a \"b\""')
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> None:
     from xgrammar import GrammarCompiler
 

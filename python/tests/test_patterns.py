@@ -6,6 +6,7 @@ import re
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import product
 
 import pytest
@@ -95,7 +96,8 @@ def test_random_patterns_allow_only_what_they_match() -> None:
             matches = set(filter(re.compile(pattern.replace("[^]", "(?s:.)")).fullmatch, texts))
             for place in in_each_place(pattern):
                 ours = allowed(*place, texts)
-                assert ours == matches if place[0] == "regex" else ours <= matches, place
+                is_exact = place[0] in ("regex", "json_schema")
+                assert ours == matches if is_exact else ours <= matches, place
                 compared += 1
     assert compared > 1500
 
@@ -126,15 +128,67 @@ def test_a_schemas_pattern_may_match_any_part_of_its_string(pattern: str) -> Non
     assert not allowed("json_schema", json.dumps(string), '"{}"'.format, ['/é"b', "é\nb", 'a"'])
 
 
-@pytest.mark.parametrize("pattern", [r"\S", "^a", "b$", "x|b"])
+@pytest.mark.parametrize("pattern", [r"\S", "^a", "b$", "x|b", "é", "^a|b$", "[ab]{1,200}"])
 def test_the_text_around_a_match_may_have_escapes(pattern: str) -> None:
     texts = ['a "b"\n', "\n\\ b", "\n", "a\tb", '"a', "é a\\"]
     string = {"type": "string", "pattern": pattern}
     rules = {"properties": {"a": {"type": "array", "items": string}}}
     call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
     tag = json.dumps({"type": "structural_tag", "format": call})
+    write = partial(json.dumps, ensure_ascii=False)
     for place in [
-        ("json_schema", json.dumps(string), json.dumps),
-        ("structural_tag", tag, lambda it: f"<parameter=a>{json.dumps([it])}</parameter>"),
+        ("json_schema", json.dumps(string), write),
+        ("structural_tag", tag, lambda it: f"<parameter=a>{write([it])}</parameter>"),
     ]:
         assert allowed(*place, texts) == set(filter(re.compile(pattern).search, texts)), place
+
+
+ESCAPED_TEXTS = [
+    'a "b"',
+    "C:\\tmp/a",
+    "a\nb",
+    "a\tb",
+    '"',
+    "é\x01",
+    "🦀",
+    "\u2028",
+    "\u2003a",
+    "ab",
+    "",
+]
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "^.*$",
+        "^.{1,3}$",
+        r"^\S+$",
+        r'^[^"]*$',
+        r"^[\s\S]+$",
+        r'^a ["b]+$',
+        r"^\w+\s\w$",
+        r"^C:[\\/].+",
+    ],
+)
+def test_a_pattern_in_json_may_match_what_needs_an_escape(pattern: str) -> None:
+    # In ECMA-262, a dot matches no end of a line, and `$` only the end.
+    python = re.compile(pattern.replace(".", r"[^\n\r\u2028\u2029]").replace("$", r"\Z"))
+    string = {"type": "string", "pattern": pattern}
+    names = {"type": "object", "patternProperties": {pattern: {"const": 1}}}
+    for is_ascii in (False, True):
+        write = partial(json.dumps, ensure_ascii=is_ascii)
+        for rules, place in [(string, write), (names, lambda it, write=write: write({it: 1}))]:
+            ours = allowed("json_schema", json.dumps(rules), place, ESCAPED_TEXTS)
+            assert ours == set(filter(python.search, ESCAPED_TEXTS)), (rules, is_ascii)
+    broken = ['a"b', "a\nb", "a\\", r"\x", r"\u12", r"\ud83e", r"\udd80\ud83e"]
+    assert not allowed("json_schema", json.dumps(string), '"{}"'.format, broken)
+
+
+@pytest.mark.parametrize("pattern", ["é", "b", "[ab]{1,200}"])
+def test_the_text_around_a_match_between_tags_may_have_a_quote(pattern: str) -> None:
+    texts = ['é "b"\n\\.', '"']
+    rules = {"properties": {"a": {"type": "string", "pattern": pattern}}}
+    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
+    tag = json.dumps({"type": "structural_tag", "format": call})
+    assert allowed("structural_tag", tag, "<parameter=a>{}</parameter>".format, texts) == {texts[0]}
