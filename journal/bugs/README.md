@@ -271,6 +271,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Answers succeeded though their grammar never began](a-grammar-that-never-began.md)
 - [A pattern with no anchor cut its string short](a-pattern-with-no-anchor.md)
 - [A pattern in JSON allowed no escape](a-pattern-that-allowed-no-escape.md)
+- [Hidden reasoning with no tag came as content](hidden-reasoning-with-no-tag.md)
 - [`baton usage` was slow, brittle, and short after a kill](faults-of-the-usage-sum.md)
 - [Fields that were silently ignored](fields-that-were-ignored.md)
 - [Half a key in a new file, and comments that were keys](half-a-key-in-a-new-file.md)

@@ -26,4 +26,4 @@ The same check found two more.
 
 **The cost.** A model that never ends its reasoning now runs to its limit under any client's grammar, also one that spells out its calls.
 
-**Left as it is.** Text with no tag that is cut off is content, also with `include_reasoning: false`. To hide it would empty the answers of a model that did not reason.
+**Left as it is.** Text with no tag that is cut off is content, also with `include_reasoning: false`. To hide it would empty the answers of a model that did not reason. [A later fix](hidden-reasoning-with-no-tag.md) hides it.

@@ -40,6 +40,7 @@ from baton_kv.routes import (
     _check_texts,
     _model,
     _needs_system_first,
+    _parsers,
     _spelling,
     serve_gateway,
 )
@@ -269,3 +270,11 @@ def test_a_renderer_with_no_worker_loads_before_it_serves(trier: Trier, is_serva
         start = routes({"type": "lifespan", "app": app}, mock.AsyncMock(), mock.AsyncMock())
         trier.loop.run_until_complete(start)
     assert was_ready == [is_servable]
+
+
+@pytest.mark.parametrize("level", ["auto", "function", "parameter"])
+def test_the_gateway_is_told_if_a_flag_makes_all_tools_strict(level: str) -> None:
+    parser = ParserManager.get_parser("hermes", enable_auto_tools=True, tool_strict_level=level)
+    app = mock.Mock()
+    app.state.online_renderer.parser = parser
+    assert _parsers(app)["are_all_tools_strict"] == (level == "parameter")

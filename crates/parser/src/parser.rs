@@ -233,12 +233,19 @@ impl Parser {
         let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body { .. });
         self.read(end != End::Length || !may_be_call, pieces)?;
         if let Phase::Draft(draft) = &mut self.phase {
-            let is_secret = draft.tag_length > 0 && self.is_reasoning_secret;
-            if (end == End::Length && draft.follows_reasoning) || (end != End::Stop && is_secret) {
-                self.end_reasoning(pieces);
-            } else {
-                let draft = mem::take(draft);
-                return self.finish_draft(draft, end, pieces);
+            let is_secret = self.is_reasoning_secret && !draft.follows_reasoning;
+            match end {
+                End::Length if draft.follows_reasoning || is_secret => self.end_reasoning(pieces),
+                End::StopString(_) if is_secret && draft.tag_length > 0 => {
+                    self.end_reasoning(pieces);
+                }
+                End::StopString(_) if is_secret => {
+                    return Err(Error::new("`stop` has ended text that may be hidden reasoning"));
+                }
+                _ => {
+                    let draft = mem::take(draft);
+                    return self.finish_draft(draft, end, pieces);
+                }
             }
         }
         let at = self.position - self.unread.len();

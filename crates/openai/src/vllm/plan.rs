@@ -366,6 +366,19 @@ mod tests {
     }
 
     #[test]
+    fn a_renderer_that_makes_all_tools_strict_has_their_calls_checked() {
+        let tool = json!({"function": {"name": "f", "parameters": {"required": ["a"]}}});
+        for is_strict in [false, true] {
+            let parsers = json!({"tools": "hermes", "are_all_tools_strict": is_strict});
+            let (setup, _) = plan(parsers, json!({"tools": [tool]}), "", Some(true));
+            let (mut parser, pieces) = (Parser::new(setup), &mut Vec::new());
+            let call = "<tool_call>\n{\"name\": \"f\", \"arguments\": {}}\n</tool_call>";
+            let result = parser.push(call, pieces).and_then(|()| parser.finish(End::Stop, pieces));
+            assert_eq!(result.is_err(), is_strict);
+        }
+    }
+
+    #[test]
     fn the_parser_and_the_engine_agree_on_where_a_grammar_begins() {
         let json_object = json!({"response_format": {"type": "json_object"}});
         let markup = json!({"structured_outputs": {"grammar": ""}});

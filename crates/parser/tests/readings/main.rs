@@ -429,6 +429,16 @@ fn hidden_reasoning_that_is_cut_off_is_no_content() {
 }
 
 #[test]
+fn hidden_reasoning_with_no_tag_that_is_cut_off_is_no_content() {
+    let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
+    let setup = reasoning(BeginsIn::Either, setup);
+    for (end, shown) in [(End::Length, "(Hmm)"), (End::StopString("b"), "!"), (End::Stop, "Hmm")] {
+        let (pieces, result) = parse(setup.clone(), "Hmm", end);
+        assert_eq!(show(&pieces, &result), shown);
+    }
+}
+
+#[test]
 fn a_special_token_after_a_call_in_the_reasoning_is_no_content() {
     let mut parser = Parser::new(reasoning(BeginsIn::Reasoning, calling("hermes")));
     let pieces = &mut Vec::new();
@@ -531,14 +541,6 @@ mod known_issues {
         let setup = reasoning(BeginsIn::Either, calling("hermes"));
         let (pieces, _) = parse(setup, &format!("Sure.{} And", hermes("{}")), End::Length);
         assert!(pieces.contains(&Piece::CallEnd), "it came as content");
-    }
-
-    #[test]
-    #[should_panic = "it came as content"]
-    fn hidden_reasoning_with_no_tag_that_is_cut_off_is_no_content() {
-        let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
-        let (pieces, result) = parse(reasoning(BeginsIn::Either, setup), "Hmm", End::Length);
-        assert_eq!(show(&pieces, &result), "(Hmm)", "it came as content");
     }
 
     #[test]
