@@ -394,3 +394,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The limit and the bill are two counts](the-limit-and-the-bill-are-two-counts.md)
 - [Limits of tokens loaded the ID table's leader](token-limits-loaded-the-leader.md)
 - [Votes split again and again](votes-split-again-and-again.md)
+- [A deadline that waited with its request](a-deadline-that-waited-with-its-request.md)
+- [The tickets of a gateway that lost power](the-tickets-of-a-gateway-that-lost-power.md)
+- [Dead replicas that looked like a table](dead-replicas-that-looked-like-a-table.md)

@@ -55,12 +55,12 @@ impl Clients {
     }
 
     /// It reads from no request, so it counts as finished.
-    pub(crate) fn add_early(&mut self, id: ClientId, key: RequestKey) {
+    pub(crate) fn add_early(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
         self.insert(
             id,
             Client {
                 key,
-                deadline: None,
+                deadline,
                 has_finished: true,
                 stream: None,
                 is_withdrawn: false,

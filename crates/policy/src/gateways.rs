@@ -7,9 +7,13 @@ use baton_protocol::{
     CHECK_IN_INTERVAL, Call, CallerId, LOG_LIFETIME, NodeId, RESUME_WINDOW, Reply,
 };
 
+/// A gateway that runs pings a worker that has been quiet for much less.
+const QUIET_MAX: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct Gateways {
-    callers: BTreeSet<CallerId>,
+    /// Each with when it was last sent a reply, if the worker [notes](Gateways::replied) that.
+    callers: BTreeMap<CallerId, Option<Duration>>,
     /// Who each caller was when it last checked in, and when that was.
     checked_in: BTreeMap<CallerId, (NodeId, Duration)>,
     /// Those whose clients may need a log from here if they die.
@@ -40,11 +44,22 @@ impl Gateways {
             self.with_logs.remove(&caller);
         }
         match call {
-            Call::Hello(_) => _ = self.callers.insert(caller),
+            Call::Hello(_) => _ = self.callers.insert(caller, None),
             Call::Goodbye => _ = self.with_logs.remove(&caller),
             Call::Detach(_) | Call::Keep(..) | Call::Park(_) => self.uses_a_log(caller),
             _ => {}
         }
+    }
+
+    pub fn replied(&mut self, now: Duration, caller: CallerId) {
+        self.callers.entry(caller).and_modify(|at| *at = Some(now));
+    }
+
+    /// Those that have had no reply for a while, and have sent no ping for one. They are frozen or lost,
+    /// and the kernel finds that out only on a link that has something to send.
+    pub fn absent(&self, now: Duration) -> impl Iterator<Item = CallerId> {
+        let is_absent = move |at: &Option<Duration>| at.is_some_and(|at| now > at + QUIET_MAX);
+        self.callers.iter().filter(move |(_, at)| is_absent(at)).map(|(&caller, _)| caller)
     }
 
     /// Answers a [`Call::CheckIn`].
@@ -123,7 +138,7 @@ impl Gateways {
     }
 
     pub fn tell_all(&self, reply: &Reply, mut send: impl FnMut(CallerId, Reply)) {
-        self.callers.iter().for_each(|&caller| send(caller, reply.clone()));
+        self.callers.keys().for_each(|&caller| send(caller, reply.clone()));
     }
 }
 

@@ -32,7 +32,8 @@ fn seeds_that_once_failed_pass() {
         [1_709_743_394, 2_709_751_457, 1331, 6_000_002_257, 6_000_002_915, 6_000_004_281];
     let others = [7_009_449, 2_081_014_295, 3_081_011_401, 762_146_558, 5_762_138_247];
     let of_races = [8_812_004_792, 8_812_005_844, 30_274_731_548, 710_880_006_565];
-    for seed in others.into_iter().chain(of_gateways).chain(of_races) {
+    let of_waits = [500_000_003_300, 500_000_005_197, 700_000_004_605, 700_000_022_098];
+    for seed in others.into_iter().chain(of_gateways).chain(of_races).chain(of_waits) {
         let sweep = sweep(seed..seed + 1, 1, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
     }

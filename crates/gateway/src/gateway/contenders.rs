@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Gateway;
 use super::from_clients::release_hold;
-use crate::{Chat, ClientId, Early};
+use crate::{Chat, ClientId};
 
 /// Each waits for one answer from the table. Further ones are told to try again.
 const CONTENDERS_MAX: usize = 64;
@@ -29,8 +29,8 @@ impl Gateway {
         if !self.is_contended(&chat) || self.contenders.len() == CONTENDERS_MAX {
             return self.open_within_limit(now, client, chat, write_delay);
         }
-        // So cancels find it, and it is refused with the other if the table is silent.
-        self.open_early(now, client, Early { id: chat.id(), has_new_id: chat.has_new_id });
+        // It is refused with the other if the table is silent.
+        self.hold_back(now, client, &chat);
         self.contenders.push(Contender { client, chat, write_delay, since: now });
     }
 

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use super::Gateway;
 use super::from_clients::release_hold;
 use crate::quotas::{Claim, Verdict};
-use crate::{Chat, ClientId, Early, Error, TenantTerms, Update};
+use crate::{Chat, ClientId, Error, TenantTerms, Update};
 
 /// A request that has yet to be admitted.
 pub(super) struct Arrival {
@@ -55,16 +55,15 @@ impl Gateway {
         {
             return self.open_request(now, client, chat, write_delay);
         }
-        let early = Early { id: chat.id(), has_new_id: chat.has_new_id };
         let verdict = self.quotas.apply(now, client, Claim::of(&chat));
-        self.held_back.insert(client, Arrival { chat, write_delay, at: now, refusal: None });
         match verdict {
-            Poll::Ready(result) => {
-                self.clients.add_early(client, early.id.key);
-                self.handle_verdict(now, (client, result));
-            }
-            // So cancels find it, and its wait for the table does not come on top of this one.
-            Poll::Pending => self.open_early(now, client, early),
+            Poll::Ready(_) => self.clients.add_early(client, chat.key, chat.deadline(now)),
+            // So its wait for the table does not come on top of this one.
+            Poll::Pending => self.hold_back(now, client, &chat),
+        }
+        self.held_back.insert(client, Arrival { chat, write_delay, at: now, refusal: None });
+        if let Poll::Ready(result) = verdict {
+            self.handle_verdict(now, (client, result));
         }
     }
 

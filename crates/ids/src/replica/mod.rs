@@ -238,7 +238,9 @@ impl Replica {
                     .flatten()
                     .for_each(|it| self.service.forecasts.adopt(it));
                 match (&hello.report, state) {
-                    (Some(report), State::Empty { .. }) => self.rivals.hear(from, report),
+                    (Some(report), State::Empty { .. }) => {
+                        self.rivals.hear(from, report, &hello.hears)
+                    }
                     (Some(report), State::Member(member, _)) if !report.is_leader => {
                         member.consensus.note_not_leading(from);
                     }

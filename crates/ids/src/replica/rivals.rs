@@ -14,6 +14,10 @@ const UNHEARD_MAX: Duration = Duration::from_secs(2);
 /// Such a replica may restart with the new list, so it still counts for this long after it has gone.
 const UNHEARD_LINGERS: Duration = Duration::from_secs(5);
 
+/// A keeper is forgotten sooner once its own table hears another process in its place. A table that lacks a
+/// majority without it gives up after as long.
+const REPLACED_UNHEARD_MAX: Duration = Duration::from_secs(1);
+
 /// It keeps no table if it has known of no leader for this long, which outlasts the slowest election.
 const LEADERLESS_MAX: Duration = Duration::from_secs(3);
 
@@ -44,11 +48,18 @@ pub enum Found {
 pub(super) struct Rivals {
     /// By ordinal.
     places: Vec<Place>,
-    /// The processes that have lately said that they have a table, each with how long ago.
-    keepers: Vec<(RaftId, Report, Duration)>,
+    keepers: Vec<Keeper>,
     has_empty_majority: bool,
     /// For how much longer a table of another list is taken to name this replica.
     warned_for: Duration,
+}
+
+/// A process that has lately said that it has a table.
+struct Keeper {
+    id: RaftId,
+    report: Report,
+    silence: Duration,
+    silence_max: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -115,14 +126,20 @@ impl Rivals {
     }
 
     /// Unlike [`Peers`], it remembers two processes that have one ordinal.
-    pub fn hear(&mut self, id: RaftId, report: &Report) {
-        self.keepers.retain(|(other, ..)| *other != id);
-        self.keepers.push((id, report.clone(), Duration::ZERO));
+    pub fn hear(&mut self, id: RaftId, report: &Report, hears: &[RaftId]) {
+        self.keepers.retain(|it| it.id != id);
+        for it in self.keepers.iter_mut().filter(|it| it.report.table == report.table) {
+            if hears.iter().any(|&other| other != it.id && other.ordinal() == it.id.ordinal()) {
+                it.silence_max = REPLACED_UNHEARD_MAX;
+            }
+        }
+        let (report, silence) = (report.clone(), Duration::ZERO);
+        self.keepers.push(Keeper { id, report, silence, silence_max: UNHEARD_MAX });
     }
 
     pub fn pass(&mut self, time: Duration, peers: &Peers) {
-        self.keepers.iter_mut().for_each(|(.., silence)| *silence += time);
-        self.keepers.retain(|(.., silence)| *silence <= UNHEARD_MAX);
+        self.keepers.iter_mut().for_each(|it| it.silence += time);
+        self.keepers.retain(|it| it.silence <= it.silence_max);
         self.has_empty_majority = peers.has_empty_majority();
         self.warned_for = self.warned_for.saturating_sub(time);
         for (ordinal, place) in self.places.iter_mut().enumerate() {
@@ -159,11 +176,11 @@ impl Rivals {
 
     /// Whether a majority of some table's voters still call this replica.
     fn hears_a_table(&self) -> bool {
-        self.keepers.iter().any(|(_, Report { table, members, .. }, _)| {
+        self.keepers.iter().any(|Keeper { report: Report { table, members, .. }, .. }| {
             let voters = self
                 .keepers
                 .iter()
-                .filter(|(id, it, _)| it.table == *table && members.voters.contains(&id.0));
+                .filter(|it| it.report.table == *table && members.voters.contains(&it.id.0));
             voters.count() > self.places.len() / 2
         })
     }
@@ -190,6 +207,27 @@ mod tests {
         assert_eq!(rivals.complaint_of_absentee(), None);
         rivals.note(2, Found::OtherLength(3));
         assert_eq!(rivals.complaint_of_absentee(), Some(OTHER_LENGTH));
+    }
+
+    #[test]
+    fn a_keeper_is_forgotten_sooner_only_if_its_own_table_hears_its_successor() {
+        let [old, new, survivor] = [(1, 0), (2, 0), (1, 1)].map(|(n, at)| RaftId::new(n, at));
+        let report = Report {
+            table: baton_protocol::table::TableId(1),
+            members: (vec![old.0, survivor.0, RaftId::new(1, 2).0], vec![]).into(),
+            first_index: 1,
+            applied: 1,
+            is_leader: false,
+            can_give: true,
+            can_lead: true,
+        };
+        for (hears, forbids) in [(&[][..], true), (&[old], true), (&[new], false)] {
+            let (mut rivals, peers) = (Rivals::new(3), Peers::new(RaftId::new(2, 2), 3));
+            rivals.hear(old, &report, &[survivor]);
+            rivals.hear(survivor, &report, hears);
+            rivals.pass(UNHEARD_MAX * 3 / 4, &peers);
+            assert_eq!(rivals.forbid_founding(), forbids, "{hears:?}");
+        }
     }
 
     #[test]
