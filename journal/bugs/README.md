@@ -363,6 +363,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An upload missed its cancel](an-upload-missed-its-cancel.md)
 - [An upload with no ID was told to send no ID](an-upload-with-no-id-needed-the-table.md)
 - [Answers were billed while they waited for an HTTP/2 window](answers-billed-behind-an-http2-window.md)
+- [A slow reader's last tokens were not billed](a-receipt-that-came-out-of-turn.md)
 - [Backups that went while their IDs were known](backups-that-went-within-their-minute.md)
 - [Cancels and resumes waited behind new requests](cancels-waited-behind-new-requests.md)
 - [The choices of a whole answer counted one by one](choices-counted-one-by-one.md)

@@ -32,11 +32,14 @@ impl Meter {
         self.rest.origin = Some(origin);
     }
 
-    /// Notes that a choice has been written up to that place.
+    /// Notes that a choice has been written up to that place. Word of a later place may have come first.
     #[inline]
     pub fn advance(&mut self, choice: usize, place: u32) {
         match &self.connection {
-            Some(connection) => connection.places[choice].store(place, Relaxed),
+            Some(connection) => {
+                let written = &connection.places[choice];
+                written.store(place.max(written.load(Relaxed)), Relaxed);
+            }
             None => self.begin(choice, place),
         }
     }

@@ -159,6 +159,31 @@ mod tests {
         timeout(Duration::from_secs(10), ready).await.unwrap();
     }
 
+    /// A piece that found the socket full is taken only after those that hyper has buffered behind it.
+    #[tokio::test]
+    async fn a_receipt_that_comes_after_a_later_one_takes_no_token_off_the_bill() {
+        let (meter, log, file) = meter(1);
+        let (mut feed, mut content) = Feed::metered(Some(meter), WriteFence::default()).await;
+        let (mut events, mut receipts) = (Vec::new(), Vec::new());
+        for count in 1..=3 {
+            feed.gateway.tell(ClientId(0), Update::Tokens(smallvec![TokenId(0)]));
+            while receipts.len() < count {
+                poll_fn(|context| content.poll_ready(context)).await;
+                receipts.extend(content.next_piece(usize::MAX, &mut events));
+            }
+        }
+        receipts.rotate_left(1);
+        receipts.into_iter().for_each(|it| it.hand_over());
+        feed.socket.flush().await.unwrap();
+
+        drop((feed, content));
+        while log.lines_waiting() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let lines = std::fs::read_to_string(&file).unwrap();
+        assert!(lines.lines().last().unwrap().contains(r#""spans":[[0,3]]"#), "{lines}");
+    }
+
     #[tokio::test]
     async fn a_token_that_is_rendered_as_the_lease_runs_out_is_not_billed() {
         let ((meter, log, file), fence) = (meter(1), WriteFence::default());
