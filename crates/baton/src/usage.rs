@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
+use baton_protocol::RequestName;
 use baton_usage::Sum;
 
 const GZIP_START: &[u8] = b"\x1f\x8b";
@@ -36,7 +37,7 @@ pub fn run(Args { files, since, until }: Args) -> Result<()> {
         since.zip(until).is_none_or(|(since, until)| since < until),
         "--since must be before --until"
     );
-    let mut sum = Sum::new(since, until);
+    let mut sum = Sum::new(since, until, |id| RequestName::of(id).0);
     for path in files {
         read(&path, &mut sum).with_context(|| path.display().to_string())?;
     }

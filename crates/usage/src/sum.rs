@@ -17,11 +17,15 @@ use crate::line::{Line, START, VERSION};
 pub struct Sum {
     since: Option<SystemTime>,
     until: Option<SystemTime>,
+    name_of: NameOf,
     /// By tenant and ID. A connection may be there more than once, until they are [merged](merge).
-    ids: HashMap<[Box<str>; 2], Vec<Connection>>,
+    ids: HashMap<(Box<str>, [u8; 20]), Vec<Connection>>,
     accounts: BTreeMap<Account, usize>,
     torn_lines: u64,
 }
+
+/// Gives all spellings of an ID one name. A client may use its answer's `id` for its own.
+type NameOf = fn(&str) -> [u8; 20];
 
 /// A tenant, a model and a class.
 type Account = [String; 3];
@@ -66,8 +70,15 @@ struct Connection {
 impl Sum {
     /// Sums what was logged from `since`, and before `until`. Earlier lines tell what had been
     /// counted already, so consecutive periods add up to the whole.
-    pub fn new(since: Option<SystemTime>, until: Option<SystemTime>) -> Self {
-        Self { since, until, ids: HashMap::new(), accounts: BTreeMap::new(), torn_lines: 0 }
+    pub fn new(since: Option<SystemTime>, until: Option<SystemTime>, name_of: NameOf) -> Self {
+        Self {
+            since,
+            until,
+            name_of,
+            ids: HashMap::new(),
+            accounts: BTreeMap::new(),
+            torn_lines: 0,
+        }
     }
 
     /// Takes one line of a file. One that was cut short is passed over, and anything else must be valid.
@@ -130,7 +141,7 @@ impl Sum {
         if self.until.is_some_and(|until| time >= until) {
             return Ok(());
         }
-        let id = [&*line.tenant, &*line.id].map(Box::from);
+        let id = (Box::from(&*line.tenant), (self.name_of)(&line.id));
         let connections = self.ids.entry(id).or_insert_with(|| Vec::with_capacity(1));
         if connections.len() == connections.capacity() {
             merge(connections);

@@ -16,7 +16,7 @@ fn totals<T: AsRef<[u8]>>(
     since: Option<SystemTime>,
     until: Option<SystemTime>,
 ) -> Vec<[u64; 5]> {
-    let mut sum = Sum::new(since, until);
+    let mut sum = Sum::new(since, until, name_of);
     lines.into_iter().for_each(|line| sum.add(line.as_ref()).unwrap());
     let totals = sum.totals().into_iter();
     totals
@@ -24,6 +24,11 @@ fn totals<T: AsRef<[u8]>>(
             [it.requests, it.prompt_tokens, it.cached_tokens, it.answer_tokens, it.replayed_tokens]
         })
         .collect()
+}
+
+/// Each of these IDs has one spelling, and is short.
+fn name_of(id: &str) -> [u8; 20] {
+    format!("{id:20}").into_bytes().try_into().unwrap()
 }
 
 #[test]
@@ -58,7 +63,7 @@ fn a_line_that_is_torn_at_any_byte_spoils_no_other() {
 #[test]
 fn a_new_field_is_passed_over_but_a_new_version_or_a_damaged_line_is_an_error() {
     let line = VERSION_1.lines().next().unwrap();
-    let add = |from, to| Sum::new(None, None).add(line.replace(from, to).as_bytes());
+    let add = |from, to| Sum::new(None, None, name_of).add(line.replace(from, to).as_bytes());
     assert!(add(r#""id""#, r#""zone":"a","id""#).is_ok());
     assert!(matches!(add(r#""v":1"#, r#""v":2"#), Err(BadLine::Version(2))));
     assert!(matches!(add(r#""v":1,"time""#, r#""v":2,"at""#), Err(BadLine::Version(2))));

@@ -75,6 +75,21 @@ fn lone_gateway(flags: &str) -> (Lone, Gateway, (Fleet, Etcd)) {
 }
 
 #[test]
+fn a_retry_under_the_answers_own_id_is_billed_as_the_same_answer() {
+    let logs = Logs::new();
+    let fleet = start(&format!("--decode 1 {}", logs.flag()));
+    let (api, chat) = (gateway(&fleet, 0), Chat::new(2, 5));
+    let first = api.ask(&chat);
+    api.assert_answers(&chat.header("idempotency-key", &first.id));
+    logs.wait_for_ends(2);
+    let total = logs.total();
+    assert_eq!(
+        [&total["requests"], &total["answer_tokens"], &total["replayed_tokens"]],
+        [1, 10, 5]
+    );
+}
+
+#[test]
 fn the_sum_is_what_clients_read_however_their_answers_end() {
     let logs = Logs::new();
     let fleet = start(&format!("--gateways 2 --decode 2 {}", logs.flag()));
