@@ -6,8 +6,8 @@
 
 **The cause.** It asks only the nodes that etcd lists.
 
-**The fix.** A gateway that renews its lease, or a worker that a gateway has a link to, is a trouble if it is not listed. A gateway with the same `--name` as a listed one is still missed.
+**The fix.** A gateway that renews its lease, or a worker that a gateway has a link to, is a trouble if it is not listed. At first a gateway with the same `--name` as a listed one was still missed. Each listed gateway now accounts for only one lease.
 
 **The cost.** The status also fails for a gateway that has left the list to drain.
 
-**The test.** `a_gateway_that_has_dropped_out_of_etcd_is_a_trouble`.
+**The tests.** `a_gateway_that_has_dropped_out_of_etcd_is_a_trouble`, and the same `…beside_its_namesake`.

@@ -82,6 +82,14 @@ fn read_first(path: &Path, has_writer: HasWriter) -> Result<String, String> {
     }
 }
 
+/// For whoever restarts a node unasked. That reads the file again, so a last line that was not in its
+/// `first` text needs its end.
+pub fn check_for_restart(path: &Path, first: &str) -> Result<(), String> {
+    let Reading { file, text } = Reading::of(path)?;
+    let is_whole = ends_a_line(&text, first) || is_mounted_secret(&file, path);
+    is_whole.then_some(()).ok_or_else(|| UNFINISHED.into())
+}
+
 /// Gives `apply` the file's text at once, on SIGHUP, and whenever it has changed. If `apply` fails it must have
 /// changed nothing, and its reason must not quote the text.
 ///

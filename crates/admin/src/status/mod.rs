@@ -253,8 +253,15 @@ impl FleetStatus {
             .extend(models.iter().filter(|_| models.len() > 1).filter_map(ModelStatus::trouble));
         opinions.retain(|_, opinions| opinions.iter().any(|it| it.state == "up"));
         let mut unasked = BTreeSet::from_iter(opinions.into_keys());
-        unasked.extend(table.iter().flat_map(TableStatus::running_gateways));
         nodes.iter().for_each(|node| _ = unasked.remove(&node.name));
+        // Gateways may share a name.
+        let mut gateways = Vec::from_iter(table.iter().flat_map(TableStatus::running_gateways));
+        for node in &nodes {
+            if let Some(index) = gateways.iter().position(|it| *it == node.name) {
+                gateways.swap_remove(index);
+            }
+        }
+        unasked.extend(gateways);
         Self { troubles, nodes, models, table, quarantine, unasked }
     }
 

@@ -46,7 +46,7 @@ pub struct Host {
 
     /// Holds the cluster secret, which otherwise comes from BATON_SECRET.
     #[arg(long, value_name = "FILE")]
-    secret_file: Option<PathBuf>,
+    pub secret_file: Option<PathBuf>,
 
     /// With --host and no cluster secret, let anyone join and write pages.
     // Saves handing out a secret, and no CPU that was measured. Off, since whoever reaches a port

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::signal;
 use baton_protocol::{Role, Zone};
+use baton_transport::reload::{self, InUse};
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
@@ -45,6 +46,8 @@ pub struct Supervisor {
     /// Of a gateway's public port.
     pub scheme: &'static str,
     pub restarts: bool,
+    /// Its files of keys and secrets, as they were when the fleet started.
+    pub key_files: Vec<InUse>,
     pub has_usage_log: bool,
     /// That log, if it is a socket. The node inherits it as its standard input.
     pub log_socket: Option<File>,
@@ -89,9 +92,13 @@ impl Supervisor {
             if born.elapsed() >= SETTLED {
                 back_off = BACK_OFF_MIN;
             }
+            let ready = async {
+                sleep(back_off).await;
+                self.wait_for_whole_files().await;
+            };
             tokio::select! {
                 _ = stop.changed() => break,
-                () = sleep(back_off), if self.restarts => log(&self.name, "starting again"),
+                () = ready, if self.restarts => log(&self.name, "starting again"),
             }
             back_off = (back_off * 2).min(BACK_OFF_MAX);
         }
@@ -100,6 +107,17 @@ impl Supervisor {
             LinesLost(format!("{}: lines of its usage log are lost", self.name))
         );
         Ok(())
+    }
+
+    /// A node that starts would take half a key for a last line with no newline.
+    async fn wait_for_whole_files(&self) {
+        for file in &self.key_files {
+            let check = |(path, first): InUse| move || reload::check_for_restart(&path, &first);
+            while let Ok(Err(error)) = spawn_blocking(check(file.clone())).await {
+                log(&self.name, format_args!("cannot start: {}: {error}", file.0.display()));
+                sleep(BACK_OFF_MAX).await;
+            }
+        }
     }
 
     /// One life of the node. When this returns, its process is gone, and its NIC's or its vLLM's.

@@ -8,8 +8,8 @@ use std::{fs, thread};
 use baton_lab::fleet::{NicFault, NicFaultKind, Role, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, Table, gateway, heal, inject, output, own_loopback,
-    start, wait_for, wait_for_delayed_writes, wait_until,
+    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, Table, crash, gateway, heal, inject, output,
+    own_loopback, start, wait_for, wait_for_delayed_writes, wait_until,
 };
 
 /// Runs it until it says `phrase`, and returns whether it then succeeded.
@@ -218,6 +218,23 @@ fn a_file_of_keys_that_is_cut_short_changes_nothing_and_is_a_trouble_until_it_is
 }
 
 #[test]
+fn up_restarts_no_gateway_with_a_file_of_keys_that_has_been_cut_short_since() {
+    let keys = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&keys, "bank sk-1").unwrap();
+    let fleet = start(&format!("--decode 1 --api-keys {}", keys.display()));
+    crash(&fleet, "gateway-0");
+    let (api, pid) = (gateway(&fleet, 0), fleet.node("gateway-0").unwrap().pid);
+    fs::write(&keys, "bank sk-").unwrap();
+    signal(pid, Signal::KILL).unwrap();
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(fleet.node("gateway-0").unwrap().pid, pid, "it started with half a key");
+    fs::write(&keys, "bank sk-2\n").unwrap();
+    wait_until("its restart", || fleet.node("gateway-0").unwrap().pid != pid);
+    wait_until("its health", || api.get("/health").status == 200);
+    api.assert_answers(&Chat::new(1, 2).key("sk-2"));
+}
+
+#[test]
 fn a_lost_etcd_is_a_trouble_until_it_is_back() {
     let [mut etcd] = Etcd::cluster();
     let gateway = Lone::start(&format!("gateway {}", etcd.flags()));
@@ -237,21 +254,16 @@ fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble() {
     assert!(!wait_to_be_told(&["--etcd", &etcd.url()], "lost runs, and etcd does not list it"));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it was missed")]
-    fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble_beside_its_namesake() {
-        let [etcd] = Etcd::cluster();
-        let table = Table::start(&etcd.flags());
-        let _gateways = [etcd.flags(), format!("--etcd http://{}:1", own_loopback())]
-            .map(|it| Lone::start(&format!("gateway --name twin {it} {}", table.flag())));
-        etcd.wait_for_members(4);
-        let said = wait_for("both leases", || {
-            let output = Command::new(BATON).args(["status", "--etcd", &etcd.url()]).output();
-            String::from_utf8(output.unwrap().stdout).ok().filter(|it| it.contains("2 gateways'"))
-        });
-        assert!(said.contains("etcd does not list it"), "it was missed");
-    }
+#[test]
+fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble_beside_its_namesake() {
+    let [etcd] = Etcd::cluster();
+    let table = Table::start(&etcd.flags());
+    let _gateways = [etcd.flags(), format!("--etcd http://{}:1", own_loopback())]
+        .map(|it| Lone::start(&format!("gateway --name twin {it} {}", table.flag())));
+    etcd.wait_for_members(4);
+    let said = wait_for("both leases", || {
+        let output = Command::new(BATON).args(["status", "--etcd", &etcd.url()]).output();
+        String::from_utf8(output.unwrap().stdout).ok().filter(|it| it.contains("2 gateways'"))
+    });
+    assert!(said.contains("etcd does not list it"), "it was missed");
 }
