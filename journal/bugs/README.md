@@ -393,6 +393,11 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Speculation on CPU drew junk](speculation-on-cpu-drew-junk.md)
 - [The tests of the bills were never seen to fail](the-bills-tests-were-never-seen-to-fail.md)
 - [The limit and the bill are two counts](the-limit-and-the-bill-are-two-counts.md)
+- [One count for the bill and the limit](one-count-for-the-bill-and-the-limit.md)
+- [A retry under the answer's `id` was billed twice](a-retry-under-the-answers-id-was-billed-twice.md)
+- [Half a key after a restart](half-a-key-after-a-restart.md)
+- [curl hung after an early refusal over HTTP/2](curl-hung-after-an-early-refusal.md)
+- [A tenant's uploads for one model kept out its requests for another](uploads-for-one-model-kept-out-another.md)
 - [Limits of tokens loaded the ID table's leader](token-limits-loaded-the-leader.md)
 - [Votes split again and again](votes-split-again-and-again.md)
 - [A deadline that waited with its request](a-deadline-that-waited-with-its-request.md)

@@ -23,3 +23,5 @@ A sender that closes only its half now gets its reply too.
 
 **The cost.** What a dead connection has left in the kernel is still read. A cancel that HTTP/2 answers with `REFUSED_STREAM` is made all the same.
 One that is pipelined behind a running answer on HTTP/1.1 is never read if that connection closes, though the close stops that answer.
+
+**Still open behind nginx and HAProxy.** Of several cancels that are pipelined on a connection which then closes, they drop some, though both are set to ignore a client's abort. Straight to a gateway all count (`they_count_over_http1`). Each proxy has an expected failure.

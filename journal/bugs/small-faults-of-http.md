@@ -25,10 +25,12 @@ The tests are those of `early_refusals`.
 | A quoted `Idempotency-Key` got a 400 | Its standard has the quotes | They are skipped | `an_idempotency_key_may_have…` |
 | `"tool_choice": "\u0061uto"` got a 400 | A borrowed string can have no escape | It is copied then | `what_ordinary_clients_write_is_served` |
 
-A bad ID still gets its 400. The quotes of an `Idempotency-Key` are that header's syntax and no part of the ID, and the check listed their 400 as a fault, so they stay accepted.
+A bad ID still gets its 400. The quotes of an `Idempotency-Key` are that header's syntax and no part of the ID, and the check listed their 400 as a fault, so they stay accepted. At first they were skipped in `X-Request-Id` and in a cancel's path too, where no standard has them. Those get their 400 again.
 
 **A wrong first version** stopped watching for a hang-up once a drain had begun, so that drain never ended. `a_draining_gateway_takes_nothing_new_and_finishes_what_it_has` caught it.
 
 **An idle client looks like a slow reader** whose answer is all in its kernel. If that is closed on, its first window update resets the connection, and it may lose the rest. So a drain still waits up to 60 s for one whose last answers had over 32 KiB, where a client must give its window back.
+0e5492c2 waited for all such clients. httpx is not among them, since its end is deferred: after 325 KB its drain took 3.7 s. For the rest, nothing on the wire need differ between a client that has read all and one that has stalled, and that one is promised its answer.
+Counting window updates would clear only those whose windows are small. `…that_has_read_a_long_answer` is the expected failure.
 
 **The cost.** An upload's connection is charged to its tenant, 20 KiB over HTTP/1.1. Each HTTP/1.1 head takes two more allocations, and a refused chunked upload loses its connection. None was timed.

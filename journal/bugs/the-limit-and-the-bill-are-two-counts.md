@@ -1,6 +1,6 @@
 # The limit and the bill are two counts
 
-**Found by** a review of the design.
+**Found by** a review of the design. [A later fix](one-count-for-the-bill-and-the-limit.md) made them one.
 
 **How it showed.** A client that cut off a long unstreamed answer was billed nothing, and its tenant was refused for a minute. The same went for what a stalled stream had been given when its client hung up.
 

@@ -90,9 +90,16 @@ impl Listing {
 
     /// Guesses the model without parsing the body. A wrong guess harms only the tenant that sent it.
     pub(crate) fn guess(&self, body: &[u8]) -> ModelKey {
+        let default =
+            || Some(ModelKey::of(&self.resolve("").ok().filter(|_| self.has_several())?.name));
+        self.named_in(body).or_else(default).unwrap_or_default()
+    }
+
+    /// The same, from the start of a body, which may name none. With one model there is nothing to guess.
+    pub(crate) fn named_in(&self, body: &[u8]) -> Option<ModelKey> {
         const NAME: &[u8] = br#""model""#;
         if !self.has_several() {
-            return ModelKey::default();
+            return None;
         }
         let named = memchr::memmem::find_iter(body, NAME).take(GUESSES_MAX).find_map(|at| {
             let rest = &body[at + NAME.len()..body.len().min(at + FIRST_BYTES)];
@@ -100,7 +107,7 @@ impl Listing {
             let name = serde_json::Deserializer::from_slice(value).into_iter::<String>().next()?;
             self.find(&name.ok()?).ok()
         });
-        named.or_else(|| self.resolve("").ok()).map(|it| ModelKey::of(&it.name)).unwrap_or_default()
+        named.map(|it| ModelKey::of(&it.name))
     }
 
     fn resolve(&self, name: &str) -> Result<&CatalogEntry, Error> {

@@ -15,16 +15,16 @@ pub(crate) fn request_id(
     headers: &HeaderMap,
     only: Option<&HeaderName>,
 ) -> Result<Option<String>, Error> {
-    let value = match only {
-        Some(name) => headers.get(name),
-        None => headers.get("idempotency-key").or_else(|| headers.get("x-request-id")),
-    };
-    value.map(|value| checked_id(value.as_bytes())).transpose()
+    const KEY: HeaderName = HeaderName::from_static("idempotency-key");
+    let key = headers.get(KEY).filter(|_| only.is_none_or(|it| it == KEY));
+    // Its standard puts it in quotes, which are no part of the ID.
+    let key =
+        key.map(|it| if let [b'"', id @ .., b'"'] = it.as_bytes() { id } else { it.as_bytes() });
+    let other = || only.map_or_else(|| headers.get("x-request-id"), |name| headers.get(name));
+    key.or_else(|| Some(other()?.as_bytes())).map(checked_id).transpose()
 }
 
 pub(crate) fn checked_id(id: &[u8]) -> Result<String, Error> {
-    // The standard for `Idempotency-Key` puts it in quotes.
-    let id = if let [b'"', inner @ .., b'"'] = id { inner } else { id };
     let is_allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"._:-".contains(byte);
     if !(1..=128).contains(&id.len()) || !id.iter().all(is_allowed) {
         return Err(Error::invalid(

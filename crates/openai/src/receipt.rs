@@ -1,32 +1,95 @@
-//! What the usage log is to count once some bytes of an answer have been written.
+//! Counts the tokens that have been written to a client, for both its bill and its tenant's limit.
 //!
-//! A receipt travels with the last of those bytes, and is dropped with them if they never leave.
+//! A receipt travels with the last of some bytes of an answer, and is dropped with them if they never leave.
+//!
+//! A client that hangs up in the middle of an event, or of a whole answer, has nothing that it is billed for.
+//! But it may have read the text, so its tenant's limit keeps that part too.
 
 use std::sync::Arc;
 
 use baton_gateway::Code;
+use baton_gateway::shell::Count;
 use baton_runtime::Mutex;
 use baton_usage::Meter;
 use smallvec::SmallVec;
 
+/// No event or whole answer has any text this early.
+const ENVELOPE_BYTES: usize = 32;
+
+/// One connection's. Dropping it ends its lines in the usage log, and gives the limit back what was not written.
+pub(crate) struct Tally {
+    pub(crate) choices: SmallVec<[Choice; 1]>,
+    /// `None` without a usage log.
+    pub(crate) meter: Option<Meter>,
+}
+
+pub(crate) struct Choice {
+    pub(crate) written: Count,
+    /// Where its last receipt ended.
+    pub(crate) rendered: u32,
+}
+
+#[derive(Clone)]
 pub(crate) struct Receipt {
-    pub(crate) meter: Arc<Mutex<Meter>>,
-    /// Some choices, each with how far it has been rendered.
-    pub(crate) places: SmallVec<[(usize, u32); 1]>,
-    pub(crate) is_last: bool,
+    pub(crate) tally: Arc<Mutex<Tally>>,
+    pub(crate) spans: SmallVec<[Span; 1]>,
+    pub(crate) end: End,
+}
+
+/// The tokens of one choice that some bytes hold.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    pub(crate) choice: usize,
+    pub(crate) from: u32,
+    pub(crate) to: u32,
+}
+
+/// What a receipt's bytes complete.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum End {
+    Nothing,
+    Event,
+    Answer,
 }
 
 impl Receipt {
+    /// The receipt for the first `bytes` of its `total`, with their share of its tokens.
+    pub(crate) fn part(&self, bytes: usize, total: usize) -> Option<Self> {
+        let share = |&span @ Span { from, to, .. }: &Span| {
+            let tokens = (u64::from(to.saturating_sub(from)) * bytes as u64).div_ceil(total as u64);
+            Span { to: from + tokens as u32, ..span }
+        };
+        (bytes > ENVELOPE_BYTES).then(|| {
+            let spans = self.spans.iter().map(share).collect();
+            Self { tally: self.tally.clone(), spans, end: End::Nothing }
+        })
+    }
+
     pub(crate) fn confirm(self) {
-        let mut meter = self.meter.lock();
-        self.places.iter().for_each(|&(choice, place)| meter.advance(choice, place));
-        if self.is_last {
-            meter.set_outcome("ok");
+        self.confirm_as(self.end);
+    }
+
+    pub(crate) fn confirm_as(&self, end: End) {
+        let Tally { choices, meter } = &mut *self.tally.lock();
+        let mut meter = meter.as_mut().filter(|_| end != End::Nothing);
+        for &Span { choice, to, .. } in &self.spans {
+            let written = &mut choices[choice].written;
+            written.place = written.place.max(to);
+            meter.iter_mut().for_each(|it| it.advance(choice, to));
         }
+        // The prompt counts with the first choice's first token, whichever choice is written first.
+        choices[0].written.place = choices[0].written.place.max(1);
+        meter.filter(|_| end == End::Answer).into_iter().for_each(|it| it.set_outcome("ok"));
     }
 
     /// The gateway may write no more.
     pub(crate) fn void(self) {
-        self.meter.lock().set_outcome(Code::Unavailable.as_str());
+        self.tally.lock().set_outcome(Code::Unavailable);
+    }
+}
+
+impl Tally {
+    pub(crate) fn set_outcome(&mut self, code: Code) {
+        self.meter.iter_mut().for_each(|it| it.set_outcome(code.as_str()));
     }
 }

@@ -127,8 +127,10 @@ impl Feed {
             (dispatcher.listen(Early { id, has_new_id: true }), renderer)
         };
         let serving = connection.serve(id.tenant).unwrap();
-        let answer = Answer::new(choice(0), (1..choices).map(choice).collect(), serving);
-        let answer = answer.with_meter(meter, &socket);
+        let mut answer = Answer::new(choice(0), (1..choices).map(choice).collect(), serving);
+        if meter.is_some() {
+            answer.count(meter, &vec![0; choices], &socket);
+        }
         (Self { gateway, socket, polls: Arc::default() }, answer)
     }
 

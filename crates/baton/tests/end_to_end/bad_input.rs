@@ -172,6 +172,11 @@ fn an_idempotency_key_may_have_the_quotes_that_its_standard_asks_for() {
         let quoted = chat.header("idempotency-key", &format!(r#""{}""#, chat.id()));
         api.assert_answers(&quoted);
         assert_eq!(api.ask(&chat.with("max_tokens", 3)).ending, "conflict");
+        // No other place for an ID has such a standard.
+        let quoted = Chat::new(1, 2).header("x-request-id", r#""a""#);
+        assert_eq!(api.ask(&quoted).ending, "invalid_request");
+        let cancel = api.request("POST", "/v1/requests/%22a%22/cancel", &chat.headers, "".into());
+        assert_eq!(cancel.reply().status, 400);
     });
 }
 

@@ -259,3 +259,22 @@ fn a_stream_that_outlasts_the_drain_is_told_so_and_resumes_elsewhere() {
     let after = other.ready_api().open(&resumed).read_events(2);
     assert!(chat.expected().starts_with(&(before.text + &after.text)));
 }
+
+mod known_issues {
+    use super::*;
+    use crate::support::frames::{DATA, END_HEADERS, END_STREAM, HEADERS, POST, frame};
+
+    #[test]
+    #[should_panic(expected = "it is still open")]
+    fn a_drain_does_not_wait_for_an_idle_http2_client_that_has_read_a_long_answer() {
+        let (_etcd, _workers, gateway) = fleet_with_gateway("instant", "1h");
+        let mut socket = connect(gateway.address("http"));
+        let body = Chat::new(1, 6000).with("stream", false).body.to_string();
+        let head = frame(HEADERS, END_HEADERS, 1, &head(POST, "/v1/chat/completions"));
+        socket.write_all(&[head, frame(DATA, END_STREAM, 1, body.as_bytes())].concat()).unwrap();
+        socket.read_exact(&mut [0; 40_000]).unwrap();
+        gateway.drain();
+        socket.set_read_timeout(Some(Duration::from_secs(6))).unwrap();
+        socket.read_to_end(&mut Vec::new()).expect("it is still open");
+    }
+}

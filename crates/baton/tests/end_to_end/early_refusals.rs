@@ -8,7 +8,9 @@ use crate::support::frames::{
     DATA, END_HEADERS, HEADERS, POST, RST_STREAM, connect, first_answered, frame, head,
     kinds_in_answer_to,
 };
-use crate::support::{CHAT_HEAD, connect_and_send, gateway, read_until_closed, start};
+use crate::support::{
+    CHAT_HEAD, KeptConnection, connect_and_send, gateway, read_until_closed, start,
+};
 
 #[test]
 fn a_client_that_reads_only_once_it_has_sent_its_body_sees_any_refusal() {
@@ -50,6 +52,19 @@ fn a_refused_http2_upload_is_not_reset_while_it_goes_on() {
         let kinds = kinds_in_answer_to(&mut socket, &frame(DATA, 0, 1, b" ")).unwrap();
         assert!(!kinds.contains(&RST_STREAM), "it was reset");
     }
+}
+
+/// curl 7.88 stops its upload at a refusal, and then misses the end of the stream.
+#[test]
+fn the_refusal_of_an_http2_upload_has_its_length() {
+    let fleet = start("--decode 1");
+    let request = hyper::Request::post("http://baton/v1/chat/completions");
+    // It is more than the gateway's window, so it cannot all have come.
+    let request = request.header("content-encoding", "br").body(" ".repeat(2 << 20)).unwrap();
+    let mut connection = KeptConnection::open(gateway(&fleet, 0), 1 << 20);
+    let mut reply = connection.request(request).reply();
+    let length = reply.header("content-length").map(str::to_owned);
+    assert_eq!(length, Some(reply.json().to_string().len().to_string()));
 }
 
 #[test]

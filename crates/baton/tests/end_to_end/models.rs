@@ -255,18 +255,26 @@ fn assert_a_flood_leaves_room_for_another_model<T>(flood: impl FnOnce(Gateway) -
     );
 }
 
+fn assert_uploads_leave_room_for_another_model(start_of_body: &str) {
+    let start =
+        format!("{}Content-Length: 40000\r\n\r\n{start_of_body}", crate::support::CHAT_HEAD);
+    assert_a_flood_leaves_room_for_another_model(|api| {
+        [(); 200]
+            .map(|()| crate::support::connect_and_send(&api.address.to_string(), start.as_bytes()))
+    });
+}
+
+#[test]
+fn a_tenants_uploads_for_one_model_leave_it_room_for_another() {
+    assert_uploads_leave_room_for_another_model(r#"{"model":"a","#);
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "kept out another's")]
-    fn a_tenants_uploads_for_one_model_leave_it_room_for_another() {
-        let start =
-            format!("{}Content-Length: 40000\r\n\r\n{{\"model\":\"a\",", crate::support::CHAT_HEAD);
-        assert_a_flood_leaves_room_for_another_model(|api| {
-            [(); 200].map(|()| {
-                crate::support::connect_and_send(&api.address.to_string(), start.as_bytes())
-            })
-        });
+    fn a_tenants_uploads_that_have_yet_to_name_their_model_leave_it_room_for_another() {
+        assert_uploads_leave_room_for_another_model(r#"{"messages":["#);
     }
 }

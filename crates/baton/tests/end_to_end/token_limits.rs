@@ -1,5 +1,6 @@
 //! `tokens-per-minute`, as a client meets it. How closely it is kept is tested in `gateway/src/quotas`.
 
+use std::io::Write;
 use std::process::Command;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use baton_lab::fleet::{Fleet, Signal, signal};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
+use crate::support::frames::{self, DATA, END_HEADERS, END_STREAM, HEADERS, POST, frame, head};
 use crate::support::{
     BATON, Chat, ENDLESS, Gateway, KeptConnection, Reply, crash, gateway, start, wait_for,
     wait_until,
@@ -282,26 +284,44 @@ fn assert_room_comes_back(fleet: &Fleet) {
     });
 }
 
+/// Its client has room for just so many bytes, and gets them.
+fn read_and_hang_up(fleet: &Fleet, chat: &Chat, bytes: usize) {
+    let mut socket = frames::connect_with_no_window(&gateway(fleet, 0).address.to_string());
+    let head = [&head(POST, "/v1/chat/completions")[..], b"\0\x09x-api-key\x04sk-1"].concat();
+    let request = [
+        frames::window_of(bytes as u32),
+        frame(HEADERS, END_HEADERS, 1, &head),
+        frame(DATA, END_STREAM, 1, chat.body.to_string().as_bytes()),
+    ];
+    socket.write_all(&request.concat()).unwrap();
+    frames::read_data(&mut socket, bytes);
+    drop(socket);
+    sleep(Duration::from_millis(200));
+}
+
 #[test]
 fn a_whole_answer_that_is_cut_off_just_before_its_end_still_counts() {
     let (fleet, _keys) = instant_fleet_with_limit(2000);
     let chat = Chat::new(1, 2100).key("sk-1").with("stream", false);
-    let mut connection = KeptConnection::open(gateway(&fleet, 0), chat.expected().len() as u32);
-    let mut reply = connection.send(&chat).reply();
-    wait_until("some of it", || !reply.take_what_has_come().is_empty());
-    drop(reply);
-    sleep(Duration::from_millis(200));
+    read_and_hang_up(&fleet, &chat, chat.expected().len());
     assert!(!has_room(gateway(&fleet, 0)));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_whole_answer_that_is_cut_off_after_one_byte_counts_no_more_than_in_the_bill() {
+    let (fleet, _keys) = instant_fleet_with_limit(2000);
+    cut_off(&fleet, &Chat::new(1, 2100).key("sk-1").with("stream", false), 1);
+    assert_room_comes_back(&fleet);
+}
 
-    #[test]
-    #[should_panic(expected = "it has used up the limit")]
-    fn a_whole_answer_that_is_cut_off_after_one_byte_counts_no_more_than_in_the_bill() {
+/// Or a client that never took the last byte would have no limit.
+#[test]
+fn the_prompt_of_a_short_answer_counts_once_its_text_may_have_been_read() {
+    for is_streamed in [true, false] {
         let (fleet, _keys) = instant_fleet_with_limit(2000);
-        cut_off(&fleet, &Chat::new(1, 2100).key("sk-1").with("stream", false), 1);
-        assert_room_comes_back(&fleet);
+        let chat = Chat::new(1, 1).key("sk-1").with("stream", is_streamed);
+        let message = serde_json::json!([{"role": "user", "content": "a ".repeat(1997)}]);
+        read_and_hang_up(&fleet, &chat.with("messages", message), 100);
+        assert!(!has_room(gateway(&fleet, 0)), "streamed: {is_streamed}");
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! A token counts once the connection has taken its text past flow control, and has written to its socket. One
 //! that has no text of its own, or whose text has to wait, counts with the next piece. A whole answer
-//! counts with its last piece, since a client can use no less.
+//! is billed with its last piece, since a client can use no less.
 
+use std::mem;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -14,97 +15,88 @@ use baton_usage::Meter;
 
 use super::{Answer, Renderer};
 use crate::dialect::Framing;
-use crate::receipt::Receipt;
+use crate::receipt::{Choice, End, Receipt, Span, Tally};
 use crate::socket::{Socket, UnsentReceipt};
 
 pub(super) struct Metering {
-    /// Its last line waits for its receipts.
-    meter: Arc<Mutex<Meter>>,
+    /// Its receipts keep it.
+    tally: Arc<Mutex<Tally>>,
     socket: Socket,
-    /// Its choices may be written in any order.
-    is_named: bool,
+    /// The usage log has yet to be told. Its choices may be written in any order.
+    needs_name: bool,
 }
 
 impl Metering {
     pub(super) fn prefetch(&self) {
-        baton_runtime::prefetch(&*self.meter);
+        baton_runtime::prefetch(&*self.tally);
     }
 
     #[inline]
     fn receipt<'a>(
         &self,
         renderers: impl Iterator<Item = &'a Renderer>,
-        is_last: bool,
+        end: End,
     ) -> Box<UnsentReceipt> {
-        let place = |renderer: &Renderer| {
+        let Tally { choices, meter } = &mut *self.tally.lock();
+        let span = |renderer: &Renderer| {
             let cursor = renderer.cursor.as_ref().filter(|_| !renderer.has_failed())?;
             let choice = renderer.parsing.as_ref().map_or(0, |it| it.choice());
             if choice == 0 {
-                self.meter.lock().set_origin(cursor.origin());
+                meter.iter_mut().for_each(|it| it.set_origin(cursor.origin()));
             }
-            Some((choice, cursor.place()))
+            let to = cursor.place();
+            Some(Span { choice, from: mem::replace(&mut choices[choice].rendered, to), to })
         };
-        let places = renderers.filter_map(place).collect();
-        self.socket.expect(Receipt { meter: self.meter.clone(), places, is_last })
+        let spans = renderers.filter_map(span).collect();
+        self.socket.expect(Receipt { tally: self.tally.clone(), spans, end })
     }
 }
 
 impl Answer {
-    pub(crate) fn with_meter(self, meter: Option<Meter>, socket: &Socket) -> Self {
-        let metering = |meter| Metering {
-            meter: Arc::new(Mutex::new(meter)),
-            socket: socket.clone(),
-            is_named: false,
-        };
-        Self { meter: meter.map(metering), ..self }
+    /// Has it counted. `skipped` is how many tokens of each choice its client has had already.
+    pub(crate) fn count(&mut self, meter: Option<Meter>, skipped: &[u32], socket: &Socket) {
+        let others = self.others.iter_mut().flat_map(|it| &mut it.0).map(|it| &mut it.0);
+        let subscriptions = [&mut self.subscription].into_iter().chain(others).zip(skipped);
+        let choices =
+            subscriptions.map(|(it, &rendered)| Choice { written: it.count(), rendered }).collect();
+        let needs_name = meter.is_some();
+        let tally = Arc::new(Mutex::new(Tally { choices, meter }));
+        self.meter = Some(Metering { tally, socket: socket.clone(), needs_name });
     }
 
     /// Names the answer by its first choice, which is in front until something has been rendered.
     /// Pending while another choice could be written before it has a name.
     pub(super) fn meter_origin(&mut self, context: &Context<'_>) -> Poll<()> {
-        let Some(Metering { meter, is_named: is_named @ false, .. }) = &mut self.meter else {
+        let Some(Metering { tally, needs_name: needs_name @ true, .. }) = &mut self.meter else {
             return Poll::Ready(());
         };
         let origin = |unread: &Unread| unread.start.as_deref().map(Cursor::origin);
         self.subscription.poll_permit(context, origin).map(|origin| {
-            meter.lock().set_origin(origin);
-            *is_named = true;
+            tally.lock().meter.iter_mut().for_each(|it| it.set_origin(origin));
+            *needs_name = false;
         })
-    }
-
-    /// Tells its tenant's limit that the connection has begun to take all that has been rendered. That cannot
-    /// wait for a receipt, or a client that left the last byte unread would have no limit.
-    #[inline]
-    pub(crate) fn note_sent(&mut self) {
-        let others =
-            self.others.iter_mut().flat_map(|it| &mut it.0).map(|(one, other)| (one, &*other));
-        for (subscription, renderer) in
-            [(&mut self.subscription, &self.renderer)].into_iter().chain(others)
-        {
-            let place = renderer.cursor.as_ref().map_or(0, Cursor::place);
-            let is_whole = renderer.has_ended && !renderer.has_failed();
-            // The prompt counts with the first choice's first token, whichever choice is sent first.
-            subscription.note_sent(if is_whole { u32::MAX } else { place.max(1) });
-        }
     }
 
     /// The receipt for what a choice has just rendered.
     #[inline]
     pub(crate) fn receipt(&self, has_bytes: bool) -> Option<Box<UnsentReceipt>> {
         let meter = self.meter.as_ref()?;
+        let all = || self.choices().map(|(_, renderer)| renderer);
         if !self.has_ended() {
-            let counts = has_bytes && self.renderer.envelope.framing != Framing::Whole;
-            counts.then(|| meter.receipt([&self.renderer].into_iter(), false))
+            has_bytes.then(|| match self.renderer.envelope.framing {
+                Framing::Whole => meter.receipt(all(), End::Nothing),
+                _ => meter.receipt([&self.renderer].into_iter(), End::Event),
+            })
         } else if let Some(Err(error)) = self.renderer.end.as_deref() {
             self.meter_failure(error);
             None
         } else {
-            Some(meter.receipt(self.choices().map(|(_, renderer)| renderer), true))
+            Some(meter.receipt(all(), End::Answer))
         }
     }
 
     pub(super) fn meter_failure(&self, error: &Error) {
-        self.meter.iter().for_each(|it| it.meter.lock().set_outcome(error.code.as_str()));
+        self.meter.iter().for_each(|it| it.tally.lock().set_outcome(error.code));
     }
 }
 

@@ -43,6 +43,7 @@ impl Drop for Piece {
     fn drop(&mut self) {
         // An empty one is never advanced.
         self.hand_over_if_taken();
+        self.receipt.iter().for_each(|it| it.cut_short(self.taken, self.bytes.len()));
         // It fails if the thread is ending.
         _ = SPARES.try_with(|spares| {
             let mut spares = spares.borrow_mut();

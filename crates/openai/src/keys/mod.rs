@@ -78,6 +78,13 @@ impl ApiKeys {
         }
     }
 
+    /// Whether the file gives it a limit of tokens.
+    pub(crate) fn has_limit(&self, tenant: Tenant) -> bool {
+        let file = self.file.lock();
+        let listed = file.as_ref().and_then(|it| it.tenants.get(&tenant));
+        listed.is_some_and(|it| it.settings.terms().tokens_per_minute.is_some())
+    }
+
     /// For logs and metrics. Without a file a tenant's only name is its key, which is never shown.
     pub(crate) fn name_of(&self, tenant: Tenant) -> Option<Arc<str>> {
         let file = self.file.lock();

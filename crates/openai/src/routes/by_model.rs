@@ -1,4 +1,4 @@
-//! Counts a request under its model as soon as its body has come, so that a tenant's flood for one model
+//! Counts a request under its model as soon as its body has named that, so that a tenant's flood for one model
 //! does not get it refused by another.
 
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use super::head::Generate;
 use super::{Api, Call, Route};
 use crate::body::{self, RequestBody};
 use crate::limits::Lease;
+use crate::model_key::ModelKey;
 
 impl Call {
     pub(crate) fn note_deposit(&mut self, lease: &Arc<Mutex<Lease>>) {
@@ -41,6 +42,16 @@ impl Api {
         }
     }
 
+    /// Moves what an upload holds, if the start of its body names a model.
+    pub(super) fn count_upload(
+        &self,
+        head: &Generate,
+        start: &[u8],
+        lease: &mut Lease,
+    ) -> Result<(), Error> {
+        self.catalog.listing().named_in(start).map_or(Ok(()), |it| assign(it, head, lease))
+    }
+
     pub(super) fn count_under_model(
         &self,
         head: &mut Generate,
@@ -52,8 +63,12 @@ impl Api {
         if head.may_be_refused && self.parse_queue.is_behind(head.line()) {
             return Err(Error::BUSY);
         }
-        lease.assign(model)?;
-        head.deposit.iter().try_for_each(|it| it.lock().assign(model))?;
-        head.serving.iter().try_for_each(|it| it.assign(model))
+        assign(model, head, lease)
     }
+}
+
+fn assign(model: ModelKey, head: &Generate, lease: &mut Lease) -> Result<(), Error> {
+    lease.assign(model)?;
+    head.deposit.iter().try_for_each(|it| it.lock().assign(model))?;
+    head.serving.iter().try_for_each(|it| it.assign(model))
 }

@@ -177,8 +177,9 @@ impl Api {
                 Envelope::new(RequestName::of(id), skipped, framing, ask.usage).with_tier(tier),
             )
         };
-        let meter = self.meter(id, &tenant_name, head, &chat, plan.as_ref());
-        let answer = if let Some(plan) = plan {
+        let skipped = head.skipped(plan.as_ref().map_or(1, |it| it.choices.into()));
+        let meter = self.meter(id, &tenant_name, &chat, &skipped);
+        let mut answer = if let Some(plan) = plan {
             let choices =
                 Self::choices(&model, chat, plan, head, connection, renderer)?.into_iter();
             let mut choices = Vec::from_iter(choices.map(|(chat, it)| (subscribe(chat), it)));
@@ -195,7 +196,10 @@ impl Api {
             Answer::new((subscribe(chat), renderer), Vec::new(), serving)
         };
         early.into_iter().for_each(Listener::hand_over);
-        Ok((Box::new(answer.with_meter(meter, &connection.socket)), framing, held))
+        if meter.is_some() || self.keys.has_limit(tenant) {
+            answer.count(meter, &skipped, &connection.socket);
+        }
+        Ok((Box::new(answer), framing, held))
     }
 
     /// Makes a request and a renderer for each choice of an answer that is parsed.

@@ -10,6 +10,7 @@ use baton_runtime::Mutex;
 use bytes::Bytes;
 use http::Version;
 use http::request::Parts;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::body::Buffer;
@@ -59,6 +60,12 @@ pub(super) struct Generate {
 impl Generate {
     pub(super) fn time_left(&self) -> Option<Duration> {
         self.allowed.map(|allowed| allowed.saturating_sub(self.arrived.elapsed()))
+    }
+
+    /// How many tokens of each choice its client has had.
+    pub(super) fn skipped(&self, choices: usize) -> SmallVec<[u32; 1]> {
+        let place = |choice: usize| *self.resume_after.as_ref()?.0.get(choice)?;
+        (0..choices).map(|choice| place(choice).map_or(0, |it| it.id.tokens)).collect()
     }
 
     pub(super) fn party(&self) -> Party {

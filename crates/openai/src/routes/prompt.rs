@@ -115,7 +115,9 @@ impl Api {
         head.serving = Some(connection.serve(head.tenant)?);
         let limit = self.catalog.listing().body_limit();
         let first = mem::take(&mut head.first_chunk);
-        let bytes = body::read(first, body, head.announced_bytes, limit, &mut lease).await?;
+        let on_start = |start: &[u8], lease: &mut Lease| self.count_upload(head, start, lease);
+        let bytes =
+            body::read(first, body, head.announced_bytes, limit, &mut lease, on_start).await?;
         self.count_under_model(head, &bytes, &mut lease)?;
         Ok((Arc::new(bytes), lease))
     }

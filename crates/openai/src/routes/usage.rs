@@ -8,7 +8,6 @@ use baton_usage::{Meter, Request, UsageLog};
 
 use super::Api;
 use super::head::Generate;
-use crate::vllm::Plan;
 
 impl Api {
     /// Refuses a request whose lines the log has no room for.
@@ -30,19 +29,16 @@ impl Api {
         &self,
         id: &str,
         tenant_name: &Option<Arc<str>>,
-        head: &Generate,
         chat: &Chat,
-        plan: Option<&Plan>,
+        skipped: &[u32],
     ) -> Option<Meter> {
         let log = self.usage_log.as_ref()?;
-        let choices = 0..plan.map_or(1, |it| usize::from(it.choices));
-        let place = |choice: usize| *head.resume_after.as_ref()?.0.get(choice)?;
         let request = Request {
             tenant: tenant_name.clone().unwrap_or_else(|| pseudonym(chat.tenant)),
             model: (*chat.model).into(),
             id: id.into(),
             prompt_tokens: chat.prompt.tokens().len() as u32,
-            skipped: choices.map(|choice| place(choice).map_or(0, |it| it.id.tokens)).collect(),
+            skipped: skipped.into(),
         };
         Some(Meter::new(log, request))
     }

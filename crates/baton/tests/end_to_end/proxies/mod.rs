@@ -657,6 +657,33 @@ fn a_new_haproxy_process_sends_no_request_to_a_frozen_gateway() {
 mod known_issues {
     use super::*;
 
+    /// The proxy is paused, so that it finds the cancels and the close at once.
+    fn assert_pipelined_cancels_count(config: Option<&String>) {
+        let config = config.expect("skipped, so whether a cancel is dropped is not known");
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, config);
+        let chats = [(); 4].map(|()| Chat::new(1, 100).without("authorization"));
+        let streams = chats.each_ref().map(|it| gateway(&fleet, 0).open(it));
+        signal(proxy.process.id(), Signal::STOP).unwrap();
+        let mut sender = TcpStream::connect(proxy.api.address).unwrap();
+        sender.write_all(&chats.each_ref().map(cancel_over_http1).concat()).unwrap();
+        drop(sender);
+        signal(proxy.process.id(), Signal::CONT).unwrap();
+        assert!(streams.map(|it| it.answer().ending) == ["cancelled"; 4], "a cancel is dropped");
+    }
+
+    #[test]
+    #[should_panic(expected = "a cancel is dropped")]
+    fn nginx_passes_on_the_pipelined_cancels_of_a_sender_that_has_gone() {
+        assert_pipelined_cancels_count(shipped().first());
+    }
+
+    #[test]
+    #[should_panic(expected = "a cancel is dropped")]
+    fn haproxy_passes_on_the_pipelined_cancels_of_a_sender_that_has_gone() {
+        assert_pipelined_cancels_count(shipped().last());
+    }
+
     #[test]
     #[should_panic(expected = "a request is refused")]
     fn many_addresses_that_send_nothing_leave_haproxy_room_for_requests() {

@@ -101,6 +101,17 @@ pub fn first_answered(socket: &mut TcpStream) -> u32 {
     }
 }
 
+/// Reads so many bytes of responses' bodies, and gives no window back.
+pub fn read_data(socket: &mut TcpStream, mut bytes: usize) {
+    while bytes > 0 {
+        let mut head = [0; 9];
+        socket.read_exact(&mut head).unwrap();
+        let mut payload = vec![0; u16::from_be_bytes([head[1], head[2]]).into()];
+        socket.read_exact(&mut payload).unwrap();
+        bytes -= if head[3] == DATA { payload.len() } else { 0 };
+    }
+}
+
 /// Its kind, its flags and its stream.
 fn next_frame(socket: &mut TcpStream) -> std::io::Result<(u8, u8, u32)> {
     let mut head = [0; 9];
