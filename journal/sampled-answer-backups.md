@@ -46,7 +46,18 @@ Three gateways in three zones served 300 streams of a stand-in engine that sampl
 | The gateways' CPU for a token, µs | 44.4; 42.6; 38.3 | 53.6; 55.7; 55.5 |
 
 That is 21 to 45% more. It is an upper bound, since only the old build had link-time optimisation. The first design made the same calls, and cost 16 to 40%.
-The delay was not measured, and nothing here has run with vLLM itself.
+Nothing here has run with vLLM itself.
+
+The delay was measured later, with 150 such streams for 25 s, on 32 quiet cores. Both builds had the `quick` profile, and ran in turn. It is the time from the engine's step to the client, for all streams, of which about a third needed a backup.
+The zones were namespaces with no added latency, so a real round trip comes on top. Every answer was whole and right.
+
+| | 0e5492c2 | ecb1660f |
+|---|---|---|
+| Mean delay, ms | 4.13; 4.50; 4.29 | 4.29; 4.77; 4.50 |
+| At p99, ms | 8.01; 8.42; 7.41 | 7.69; 8.64; 8.19 |
+| The gateways' CPU for a token, µs | 50.4; 54.7; 55.5 | 59.5; 68.3; 62.9 |
+
+So the delay grows by about 0.2 ms, which is within the noise, and the CPU by 15%.
 
 ## What failed
 
