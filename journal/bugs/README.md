@@ -403,3 +403,10 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A deadline that waited with its request](a-deadline-that-waited-with-its-request.md)
 - [The tickets of a gateway that lost power](the-tickets-of-a-gateway-that-lost-power.md)
 - [Dead replicas that looked like a table](dead-replicas-that-looked-like-a-table.md)
+- [A rival that was back, and not yet listed](a-rival-that-was-back-and-not-yet-listed.md)
+- [A backup that was dropped for two resets](a-backup-dropped-for-two-resets.md)
+- [A resume that started with no token](a-resume-that-started-with-no-token.md)
+- [A stream gave up on a worker that was restarting](a-stream-gave-up-on-a-restart.md)
+- [A late resume was billed as another answer](a-late-resume-joined-another-answer.md)
+- [A dead connection superseded its own resume](a-dead-connection-superseded-its-resume.md)
+- [An upgrade lost the last copy of a sampled answer](an-upgrade-lost-the-last-copy.md)

@@ -22,6 +22,6 @@ Renewing the ID at each refusal was not enough, since a silent or lost table ren
 
 **A wrong step.** The first version compared whole ids after it had taken the signed part out of one, and so refused every resume. The script for the double bill still passed, since a refused resume is not billed.
 
-**Not fixed.** The fourth way still shows, and `an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version` is still expected to fail. A guess, not yet tried: the tag is looked up once, among the workers that the gateway has met, and one that has just restarted has met none.
+**The fourth way** was mended later. The tag was looked up once, among the workers that the gateway had met, and one that has just restarted has met none. Now no attempt begins until a worker with that tag is known. If there is none, the resume gets `unavailable`. The test is `an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version`.
 
 A made-up ID that the table never heard of still cannot be retried from its start at another gateway. That retry has no event id, and the ID is made before its body is read. So nobody within reach can tell its body from another, or knows its sample.

@@ -18,6 +18,8 @@ pub struct Gateways {
     checked_in: BTreeMap<CallerId, (NodeId, Duration)>,
     /// Those whose clients may need a log from here if they die.
     with_logs: BTreeSet<CallerId>,
+    /// Those of an earlier release, which drain without saying that they leave logs here.
+    reticent: BTreeSet<CallerId>,
     resumable_until: Duration,
     /// When a draining worker began to wait for a word from each of those. That proves that it has
     /// not died or frozen unseen, and so has its logs itself.
@@ -45,6 +47,7 @@ impl Gateways {
         }
         match call {
             Call::Hello(_) => _ = self.callers.insert(caller, None),
+            Call::Reserve(it) if it.hands_logs_over.is_none() => _ = self.reticent.insert(caller),
             Call::Goodbye => _ = self.with_logs.remove(&caller),
             Call::Detach(_) | Call::Keep(..) | Call::Park(_) => self.uses_a_log(caller),
             _ => {}
@@ -78,6 +81,7 @@ impl Gateways {
     pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
         self.callers.remove(&caller);
         self.checked_in.remove(&caller);
+        self.reticent.remove(&caller);
         if self.with_logs.remove(&caller) {
             self.stay_for(now, RESUME_WINDOW);
         }
@@ -86,6 +90,14 @@ impl Gateways {
     /// Clients may come for their logs within that time, and no gateway will have them.
     pub fn stay_for(&mut self, now: Duration, time: Duration) {
         self.resumable_until = self.resumable_until.max(now + time.min(LOG_LIFETIME));
+    }
+
+    /// A sampled answer is running or being read. It may be retried for as long as its log lasts, which a
+    /// gateway of an earlier release does not say.
+    pub fn note_sampled_answer(&mut self, now: Duration) {
+        if !self.reticent.is_empty() {
+            self.stay_for(now, LOG_LIFETIME);
+        }
     }
 
     /// Until then, the clients of a gateway that has hung up may come for their logs.

@@ -181,19 +181,13 @@ fn a_lost_answer_is_generated_again_by_its_own_version() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Only the table names an answer's version.
-    #[test]
-    #[should_panic(expected = "it ended as Error(Conflict)")]
-    fn an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version() {
-        for decode in DECODES {
-            let scenario = two_versions().with_no_ids_at(ProcessId(0));
-            let harm = scenario.cut_off(ProcessId(0));
-            let scenario =
-                scenario.with(500..3100, harm).with(3000..3100, Harm::Kill(ProcessId(0)));
-            assert_no_stream_fails(&scenario.with(3000..3500, Harm::Kill(decode)));
-        }
+/// Only its event ids name its version, and a gateway that has just restarted has met no worker of it.
+#[test]
+fn an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version() {
+    for decode in DECODES {
+        let scenario = two_versions().with_no_ids_at(ProcessId(0));
+        let harm = scenario.cut_off(ProcessId(0));
+        let scenario = scenario.with(500..3100, harm).with(3000..3100, Harm::Kill(ProcessId(0)));
+        assert_no_stream_fails(&scenario.with(3000..3500, Harm::Kill(decode)));
     }
 }

@@ -88,6 +88,25 @@ fn a_sampled_answer_is_not_superseded_by_a_duplicate_that_was_refused() {
     }
 }
 
+/// The duplicate's gateway takes the log as the table is lost. The operator confirms the next as soon as that
+/// gateway is back, which the owner has had no renewal to tell it.
+#[test]
+fn a_sampled_answer_outlives_a_rival_that_is_the_last_to_reach_a_new_table() {
+    for (lost_at_ms, back_at_ms) in
+        (2003..2009).flat_map(|it| [3000, 3200, 3400, 3600].map(|at| (it, at)))
+    {
+        let mut scenario =
+            Scenario::roomy(3, 2).streaming(SECOND, 1500..1501, 5, None).duplicated_after(500);
+        scenario.setup.engine = Engine::Sampling;
+        scenario.setup.conditions.latency = Duration::from_millis(1);
+        let (one, other) = (scenario.setup.workers().collect(), [FIRST].into());
+        let scenario = scenario.with(1600..2500, Harm::Reject { one, other });
+        let (one, other) = (scenario.setup.replicas().collect(), [FIRST].into());
+        let scenario = scenario.with(2010..back_at_ms, Harm::Reject { one, other });
+        scenario.losing_every_replica(lost_at_ms..2100).must_pass();
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -98,6 +98,15 @@ impl Holders {
         }
     }
 
+    /// Its link has broken. If it was willing until then, only a new dial can show that it is gone.
+    pub(super) fn note_broken_link(&mut self, now: Duration, address: &str) {
+        let was_willing = self.list.iter().any(|it| *it.address == *address && it.is_willing);
+        self.pass_over(now, address);
+        for it in self.list.iter_mut().filter(|it| was_willing && *it.address == *address) {
+            it.judged_at = None;
+        }
+    }
+
     pub(super) fn pass_over(&mut self, now: Duration, address: &str) {
         if let Some(it) = self.list.iter_mut().find(|it| *it.address == *address) {
             self.is_sought |= it.is_willing;

@@ -255,18 +255,19 @@ impl Backups {
         awake: Duration,
     ) -> Option<(Arc<str>, Words)> {
         let (holder, names) = self.calls.take_overdue(awake, |it| self.holders.silence_max(it))?;
-        let words = self.pass_over(now, &holder, names);
+        self.holders.pass_over(now, &holder);
+        let words = self.leave(now, &holder, names);
         Some((holder, words))
     }
 
     /// The link to the gateway at that address has broken, with calls unanswered.
     pub(crate) fn take_lost(&mut self, now: Duration, address: &str) -> Words {
         let names = self.calls.take_lost(address);
-        self.pass_over(now, address, names)
+        self.holders.note_broken_link(now, address);
+        self.leave(now, address, names)
     }
 
-    fn pass_over(&mut self, now: Duration, holder: &str, names: Vec<Name>) -> Words {
-        self.holders.pass_over(now, holder);
+    fn leave(&mut self, now: Duration, holder: &str, names: Vec<Name>) -> Words {
         self.calls.orphan(now, holder);
         names.into_iter().map(|it| (it, Word::Silence)).collect()
     }

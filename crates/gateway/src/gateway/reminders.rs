@@ -95,7 +95,11 @@ impl Gateway {
     /// Whether it has cached a sampled answer whose decode has gone, or is going, and which another gateway
     /// may ask for. Its own refusals renew that, but must not make its drain endless.
     pub(super) fn has_a_last_copy(&self) -> bool {
-        let is_kept = |link| self.models[ModelId::of(link)].router.still_keeps_logs(link);
+        // A decode of an earlier release cannot be told to stay.
+        let is_kept = |link| {
+            let router = &self.models[ModelId::of(link)].router;
+            router.still_keeps_logs(link) && router.capabilities(link).takes_logs == Some(true)
+        };
         !self.is_alone
             && self.clock.seen_at < self.served_until + baton_ids::MEMORY
             && self.retry_cache.sampled().any(|(it, expires_at)| {

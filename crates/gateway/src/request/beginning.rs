@@ -18,6 +18,16 @@ impl Request {
             && self.answer.resumed_events().next().is_none()
     }
 
+    /// False while only a tag says which engine began it, and this gateway has met no such worker.
+    pub(super) fn find_tagged_engine(&mut self, context: &Context) -> bool {
+        let (None, Some(tag)) = (self.answer.log.origin, self.details.engine_tag) else {
+            return true;
+        };
+        let engine = context.router.engine_tagged(tag);
+        self.answer.log.origin = engine.map(|it| context.origin_of(&self.details.chat, it));
+        engine.is_some()
+    }
+
     /// Follows a read of the owner, whose stream the answer has by now.
     pub(super) fn recall_beginning(&mut self, context: &mut Context, owner: Option<&Owner>) {
         let chat = &self.details.chat;
@@ -32,10 +42,12 @@ impl Request {
         self.answer.has_unproven_name = unheard.is_some() && unheard_tag.is_none();
 
         // If its log is lost, only the same weights can generate it again.
-        let tag = unheard_tag.or(signed.map(|it| it.engine_tag));
-        let engine = owner.and_then(|it| it.engine).or_else(|| context.router.engine_tagged(tag?));
-        let origin = engine.map(|engine| context.origin_of(chat, engine));
+        let origin = owner.and_then(|it| it.engine).map(|it| context.origin_of(chat, it));
         self.answer.log.origin = self.answer.log.origin.or(origin);
+        let tag = unheard_tag.or(signed.map(|it| it.engine_tag));
+        self.details.engine_tag = tag.filter(|&it| it != 0);
+        self.find_tagged_engine(context);
+        let chat = &self.details.chat;
 
         if let Some(first) = owner.and_then(|it| it.rendering.as_deref())
             && first.prompt != context.prompt_digest(chat)

@@ -112,7 +112,7 @@ impl Request {
         self.details.home.filter(|_| self.takeover.may_deliver() && self.needs_proof(context))
     }
 
-    fn needs_proof(&self, context: &Context) -> bool {
+    pub(super) fn needs_proof(&self, context: &Context) -> bool {
         let (ids, swaps) = (&context.ids, &self.details.swaps);
         // An adopted stream can be taken back with all that its rival had, so the roster need not be trusted.
         let may_be_lost = swaps

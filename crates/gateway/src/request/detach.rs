@@ -48,6 +48,13 @@ pub(crate) enum Miss {
     Silence,
 }
 
+/// Another gateway that says it is delivering the answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Rival {
+    /// When its client came. An earlier release does not say, and goes by the leases alone.
+    pub(crate) came_at: Option<Duration>,
+}
+
 /// Whether a sampled answer is known to be lost. Its sources are asked in rounds, one for each reading of its owner.
 #[derive(Default)]
 pub(super) struct Denials {
@@ -201,16 +208,16 @@ impl Request {
         context: &mut Context,
         id: AttemptId,
         log: Result<Log, Miss>,
-        is_delivering: bool,
+        rival: Option<Rival>,
     ) {
         if !matches!(self.state, State::Detaching(Asked::Gateway(asked)) if asked == id) {
             return;
         }
-        if is_delivering && !self.may_give_way(context) {
+        if rival.is_some_and(|it| !self.may_give_way(context, it)) {
             // It waits as for a silent gateway. If its client is still here then, it takes the stream back.
             self.details.has_met_a_rival = true;
             return;
-        } else if is_delivering {
+        } else if rival.is_some() {
             self.give_way(context);
         }
         match log {
@@ -227,11 +234,21 @@ impl Request {
     }
 
     /// Two duplicates must not each lose a choice, so their first decides. If both are still there when they
-    /// meet again, that one has ended, and the leases decide alike for all the rest.
-    fn may_give_way(&self, context: &Context) -> bool {
+    /// meet again, that one has ended or is not being read, and the later connection has all the rest.
+    fn may_give_way(&self, context: &Context, rival: Rival) -> bool {
         let Takeover::Detaching { owner, .. } = &self.takeover else { return true };
-        self.details.chat.sampling.choice.is_none()
-            || (self.details.has_met_a_rival && context.ids.lease() < owner.version.lease)
+        let own = (self.came_at(), context.ids.lease());
+        let is_earlier = own < (rival.came_at.unwrap_or(own.0), owner.version.lease);
+        self.details.chat.sampling.choice.is_none() || (self.details.has_met_a_rival && is_earlier)
+    }
+
+    /// That of its latest client.
+    pub(crate) fn came_at(&self) -> Duration {
+        self.details.chat.terms.came_at
+    }
+
+    pub(crate) fn note_arrival(&mut self, came_at: Duration) {
+        self.details.chat.terms.came_at = self.came_at().max(came_at);
     }
 
     fn take_log(&mut self, context: &mut Context) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, Logprob, NodeId, Run, StreamId, TokenId};
 
-use super::{Context, Request, State};
+use super::{Context, Made, Request, State};
 use crate::LinkId;
 
 /// The stream that this gateway last had.
@@ -35,14 +35,8 @@ impl EarlyRuns {
 
 impl Request {
     /// Keeps that run for later, if it would make the stream leave its home. True if so.
-    pub(super) fn hold_early_run(
-        &mut self,
-        now: Duration,
-        link: LinkId,
-        run: &Run,
-        tokens: &[TokenId],
-        logprobs: &[Logprob],
-    ) -> bool {
+    pub(super) fn hold_early_run(&mut self, now: Duration, made: Made) -> bool {
+        let Made { link, run, tokens, logprobs } = made;
         let is_leaving = matches!(self.state, State::Filling(it, _) if it.id == run.attempt && it.reopens.is_none())
             && self.current_home().is_some();
         if is_leaving {
@@ -73,7 +67,7 @@ impl Request {
     pub(super) fn take_early_runs(&mut self, context: &mut Context, id: AttemptId) {
         let early = self.details.early_runs.take_if(|it| it.attempt() == id);
         for (link, run, tokens, logprobs) in early.into_iter().flat_map(|it| it.runs) {
-            self.take_run(context, link, &run, &tokens, &logprobs);
+            self.take_run(context, Made { link, run: &run, tokens: &tokens, logprobs: &logprobs });
         }
     }
 

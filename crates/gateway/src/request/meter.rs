@@ -53,9 +53,7 @@ impl Request {
         let Self { meter: Some(meter), answer, details, .. } = self else { return };
         let (claim, readers) = (&meter.claim, answer.places().len());
         meter.is_paused = false;
-        if length > 0 {
-            answer.start_newcomers(context, &details.chat);
-        }
+        answer.start_newcomers(context, &details.chat, length);
         // A reader's place has been checked against the log, so its client has had those tokens.
         let Some(furthest) = answer.places().max() else { return };
         let skipped = details.chat.resume_after.map_or(0, |it| it.tokens.min(furthest));

@@ -220,6 +220,9 @@ impl Request {
         let engine = self.answer.log.origin.map(|it| it.engine);
         let rendering = context.rendering_of(&self.details.chat);
         let is_sampled = self.is_sampled();
+        if self.needs_proof(context) {
+            context.ids.look_for_lost_gateways(context.now);
+        }
         let hints = baton_ids::Hints { engine, other_streams, rendering, is_sampled, version };
         context.ids.swap(context.now, self.key(), expected, stream, hints)
     }

@@ -58,6 +58,12 @@ impl Router {
             && self.unsurveyed(&self.survey).next().is_none()
     }
 
+    /// Whether a worker with that engine is silent, and so may be in another gateway's reach.
+    pub(crate) fn misses_a_worker_of(&self, engine: EngineDigest) -> bool {
+        let mut silent = self.links.iter().filter(|it| !it.is_dead && !it.is_answering());
+        silent.any(|it| it.node.engine.is_none_or(|it| it == engine))
+    }
+
     fn unsurveyed(&self, survey: &Survey) -> impl Iterator<Item = NodeId> {
         let workers = self.listed.iter().filter(|(_, member)| member.role != Role::Gateway);
         workers.map(|(&node, _)| node).filter(|node| !survey.engines.contains_key(node))

@@ -71,6 +71,11 @@ impl Lease {
         self.renew_at = self.renew_at.map(|_| Duration::ZERO);
     }
 
+    /// Makes a renewal due, even if one is on its way.
+    pub(super) fn insist(&mut self) {
+        self.renew_at = Some(Duration::ZERO);
+    }
+
     /// Whether to renew now. If so, no other renewal is due until that one is acknowledged.
     pub(super) fn begin_renewal(&mut self, now: Duration) -> bool {
         self.renew_at.take_if(|at| *at <= now).is_some()

@@ -584,6 +584,14 @@ impl Client {
         self.roster.has_lost_any_since(time)
     }
 
+    /// Makes that answer exact by the time that the next command has its outcome.
+    pub fn look_for_lost_gateways(&mut self, now: Duration) {
+        if self.is_ready() && self.roster.take_refresh(now) {
+            self.lease.insist();
+            self.keep_lease(now);
+        }
+    }
+
     /// Whether a command that was sent now would be answered, as far as the last heartbeats show.
     pub fn reaches_a_leader(&self, now: Duration) -> bool {
         let is_led = |it: &Session<_>| self.links.hears_of_a_leader(now, it.table);

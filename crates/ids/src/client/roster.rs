@@ -17,6 +17,7 @@ pub(super) struct Roster {
     missing: BTreeMap<LeaseId, Duration>,
     /// The latest such time of those that are waited for no more.
     lost_at: Duration,
+    refreshed_at: Option<Duration>,
 }
 
 impl Roster {
@@ -39,6 +40,11 @@ impl Roster {
 
     pub(super) fn present(&self) -> impl Iterator<Item = &Lessee> {
         self.present.iter().map(|(_, lessee)| lessee)
+    }
+
+    /// Whether a new list could show that a missing gateway is back. True only once for each instant.
+    pub(super) fn take_refresh(&mut self, now: Duration) -> bool {
+        !self.missing.is_empty() && self.refreshed_at.replace(now) != Some(now)
     }
 
     pub(super) fn has(&self, gateway: LeaseId) -> bool {

@@ -2,6 +2,7 @@
 
 use std::iter::repeat_n;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use baton_gateway::{Chat, Error, Terms};
 use baton_protocol::table::Id;
@@ -222,9 +223,12 @@ impl Api {
         let choices = Choices::new(count, head.resume_after.clone(), tables.collect())?;
         let places = choices.places.0.clone();
         let shared = Arc::new(Mutex::new(Shared { choices, _lease: Some(lease) }));
+        let came_at =
+            UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(head.read_at.elapsed());
         let choice = |(index, (mut chat, plan)): (usize, (Chat, Plan))| {
             chat.resume_after = places[index].map(|it| it.id);
             chat.terms.is_part_of_resume = places.iter().any(Option::is_some);
+            chat.terms.came_at = came_at;
             if index > 0 {
                 chat.terms.first_choice = Some(chat.key);
                 chat.key = chat.key.of_choice(chat.body, index as u8);

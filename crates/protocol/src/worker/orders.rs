@@ -50,6 +50,9 @@ pub struct Reserve {
     /// [takeovers](crate::ParkedLog::takeovers) when it begins. If not, it is [detached](crate::Failure::Detached).
     #[n(12)]
     pub reopens: Option<u32>,
+    /// Its gateway [says](crate::Call::StayFor) when it leaves a worker with the last copy of a log.
+    #[n(13)]
+    pub hands_logs_over: Option<bool>,
     #[n(20)]
     pub standing: Option<Standing>,
     #[n(45)]

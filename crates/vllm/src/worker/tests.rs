@@ -63,6 +63,7 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
         sampling: Sampling::default(),
         stream: StreamId(attempt.into()),
         reopens: None,
+        hands_logs_over: Some(true),
         standing: None,
         class: None,
         weight: None,

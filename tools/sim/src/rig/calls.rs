@@ -26,6 +26,7 @@ pub fn reservation(
         body: BodyDigest([0; 16]),
         stream: StreamId(attempt),
         reopens: None,
+        hands_logs_over: Some(true),
         standing: None,
         class: None,
         weight: None,

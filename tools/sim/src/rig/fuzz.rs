@@ -233,7 +233,13 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
             rig.gateway.handle_peer_reply(
                 rig.now,
                 link,
-                peer::Reply::Detached { id, log, is_delivering: None, is_put_off: None },
+                peer::Reply::Detached {
+                    id,
+                    log,
+                    is_delivering: None,
+                    is_put_off: None,
+                    came_at: None,
+                },
             );
             return Some(());
         }

@@ -147,6 +147,36 @@ fn a_stream_goes_on_while_it_reaches_either_its_holder_or_the_table() {
 }
 
 #[test]
+fn a_stream_keeps_a_backup_though_its_links_to_every_holder_are_reset() {
+    for order in [OTHERS, [OTHERS[1], OTHERS[0]]] {
+        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+        for holder in [order, order].concat() {
+            fleet.stalled.insert((OWNER, holder));
+            fleet.run(3 * STEP);
+            fleet.sever(OWNER, holder);
+            fleet.heal();
+        }
+        fleet.run(5 * STEP);
+        let start = fleet.read(client, 0);
+        fleet.kill_the_zone();
+        fleet.rest(OTHERS[0], &start).answer();
+    }
+}
+
+#[test]
+fn a_resume_whose_first_token_waits_for_a_holder_is_answered_within_five_seconds() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    fleet.vllm(DECODE).is_hung = true;
+    fleet.run(3 * STEP);
+    let start = fleet.read(client, 0);
+    let resume = fleet.resume(OWNER, &start);
+    fleet.cut_the_zone_off();
+    fleet.vllm(DECODE).is_hung = false;
+    fleet.run(5 * SECOND);
+    fleet.read(resume, 0).assert_failed_with("No token came");
+}
+
+#[test]
 fn a_stream_that_has_lost_both_goes_on_as_soon_as_its_holder_is_back() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.cut_the_zone_off();

@@ -66,6 +66,19 @@ fn a_resume_keeps_its_answers_name_and_class_however_late_it_comes() {
     }
 }
 
+#[test]
+fn a_late_resume_keeps_its_name_though_its_id_has_been_used_afresh() {
+    let mut fleet = Fleet::repeatable(&PAIR);
+    let first = fleet.ask("g0", &of_class(Class::Interactive));
+    let first = fleet.hang_up_after(first, 20);
+    fleet.run(FORGOTTEN);
+    let afresh = fleet.ask("g0", &first.chat);
+    assert_ne!(name(&fleet.hang_up_after(afresh, 30)), name(&first));
+    let resume = fleet.rest("g1", &first);
+    assert_eq!(name(&resume), name(&first));
+    resume.answer();
+}
+
 /// A batch answer's first connection, and its resume under an interactive key.
 fn begin_with_no_table_and_resume_late() -> [Client; 2] {
     let mut fleet = Fleet::repeatable(&PAIR);

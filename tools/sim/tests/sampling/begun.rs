@@ -74,8 +74,15 @@ fn retries_that_are_refused_for_want_of_workers_keep_the_log() {
 
 #[test]
 fn an_answer_outlives_the_drains_of_its_gateway_and_its_decode_in_any_order() {
-    for (gateway_at, decode_at) in [(0, 3), (3, 0), (0, 0)] {
+    let orders = [(0, 3), (3, 0), (0, 0)];
+    let releases: [&[Name]; 3] = [&[], &["g0"], &["d0", "d1"]];
+    for ((gateway_at, decode_at), old) in
+        releases.into_iter().flat_map(|old| orders.map(|it| (it, old)))
+    {
         let mut fleet = Fleet::new(&PAIR);
+        fleet.old = old.into();
+        old.iter().for_each(|it| fleet.start(it));
+        fleet.run(SECOND);
         let client = fleet.ask("g0", &chat());
         fleet.read(client, 10);
         let home = fleet.busy_decode();
@@ -89,7 +96,8 @@ fn an_answer_outlives_the_drains_of_its_gateway_and_its_decode_in_any_order() {
                 fleet.workers.get_mut(home).unwrap().0.drain();
             }
             fleet.run(SECOND);
-            if second >= gateway_at && fleet.gateways.get("g0").is_some_and(|it| it.is_idle()) {
+            let is_done = |it: &baton_gateway::Gateway| it.is_idle() || old.contains(&"g0");
+            if second >= gateway_at && fleet.gateways.get("g0").is_some_and(is_done) {
                 fleet.drain("g0", 5 * STEP);
                 fleet.kill("g0");
                 left += 1;
@@ -298,6 +306,19 @@ fn a_later_choice_gives_way_to_a_duplicate_once_the_first_has_ended() {
     fleet.read(first, 10);
     let clients = [first, fleet.ask("g1", &choice)].map(|it| fleet.read_all(it));
     assert!(clients.iter().any(|it| it.ending != Some(Ok(()))), "neither gave way");
+}
+
+/// The first connection may be dead, so nothing takes its later choices away.
+#[test]
+fn a_resumes_later_choice_is_not_superseded_by_the_connection_that_it_resumes() {
+    for [earlier, later] in [["g0", "g1"], ["g1", "g0"]] {
+        let mut fleet = Fleet::new(&PAIR);
+        let sampling = Sampling { choice: Some(1), ..chat().sampling };
+        let first = fleet.ask(earlier, &Chat { sampling, max_tokens: 2000, ..chat() });
+        let mut start = fleet.read(first, 10);
+        start.chat.terms.came_at += SECOND;
+        fleet.rest(later, &start).answer();
+    }
 }
 
 #[test]

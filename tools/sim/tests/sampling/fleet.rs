@@ -46,6 +46,8 @@ pub struct Fleet {
     pub severed: BTreeSet<(Name, Name)>,
     /// Nothing crosses its links, which stay open.
     pub unplugged: Option<Name>,
+    /// Those that drain as 0e5492c2 does.
+    pub old: Vec<Name>,
     /// What the first of a pair sends to the second waits.
     pub stalled: BTreeSet<(Name, Name)>,
     /// A gateway that answers no other.
@@ -129,6 +131,7 @@ impl Fleet {
             spared: Vec::new(),
             severed: BTreeSet::new(),
             unplugged: None,
+            old: Vec::new(),
             stalled: BTreeSet::new(),
             slow: None,
             lag_seed: None,
@@ -388,10 +391,25 @@ impl Fleet {
         }
     }
 
-    fn deliver(&mut self, caller: CallerId, message: Message) {
+    fn deliver(&mut self, caller: CallerId, mut message: Message) {
         let (Some(&Link { id, from, to }), now) = (self.links.get(&caller), self.now) else {
             return;
         };
+        if self.old.contains(&from) || self.old.contains(&to) {
+            match &mut message {
+                Message::Call(call) => match &mut **call {
+                    Call::StayFor(_) => return,
+                    Call::Reserve(it) => {
+                        it.hands_logs_over = self.old.contains(&to).then_some(true)
+                    }
+                    _ => {}
+                },
+                Message::Reply(Reply::Welcome(it)) if self.old.contains(&to) => {
+                    it.capabilities.takes_logs = None;
+                }
+                _ => {}
+            }
+        }
         match (message, id, self.gateways.get_mut(from)) {
             _ if self.unplugged.is_some_and(|it| [from, to].contains(&it)) => {}
             (Message::Call(call), ..) => {
