@@ -51,9 +51,10 @@ impl Devices {
     ) -> io::Result<(Self, Supervisor)> {
         let threads = PageThreads::new(memory.clone());
         let (secret, is_rdma) = (setup.secret.clone(), setup.rdma.is_some());
+        let pool = Some(setup.incarnation);
         let sender = match &setup.rdma {
-            Some(settings) => PageSender::start_rdma(memory.clone(), secret, settings),
-            None => PageSender::start(memory.clone(), secret, setup.encryption),
+            Some(settings) => PageSender::start_rdma(memory.clone(), pool, secret, settings),
+            None => PageSender::start(memory.clone(), pool, secret, setup.encryption),
         }?;
         sender.share_port(&mut setup.rdma);
         let (nic, supervisor) = NicSupervisor::new(setup, memory, listener.into_std()?)?;

@@ -13,6 +13,7 @@ use crate::nic::LaneId;
 use crate::nic_shell::NicShell;
 use crate::rdma::control::{Answer, Endpoint, GREETING_TIMEOUT, Request};
 use crate::rdma::incoming::{Inbound, IncomingLane, News};
+use crate::verbs::ReachedBy;
 
 /// A lane is given each [`Action`] at most once.
 const ACTIONS_MAX: usize = 4;
@@ -21,6 +22,7 @@ const ACTIONS_MAX: usize = 4;
 pub(crate) async fn serve(
     connection: Connection,
     number: u64,
+    by: ReachedBy,
     inbound: Arc<Inbound>,
     table: Driver<NicShell>,
 ) -> io::Error {
@@ -32,6 +34,7 @@ pub(crate) async fn serve(
             tokio::spawn(take_greeting(
                 lane,
                 endpoint,
+                by,
                 inbound.clone(),
                 link.clone(),
                 table.clone(),
@@ -45,7 +48,7 @@ pub(crate) async fn serve(
             };
             let (sender, actions) = mpsc::channel(ACTIONS_MAX);
             shell.lane_tasks.insert(id(lane), sender);
-            let task = Task { id: id(lane), link: link.clone(), actions, table: table.clone() };
+            let task = Task { id: id(lane), by, link: link.clone(), actions, table: table.clone() };
             tokio::spawn(task.run(inbound.clone(), pages, endpoint));
         }
     };
@@ -62,6 +65,7 @@ pub(crate) async fn serve(
 async fn take_greeting(
     number: u64,
     sender: Endpoint,
+    by: ReachedBy,
     inbound: Arc<Inbound>,
     link: Arc<Link>,
     table: Driver<NicShell>,
@@ -73,7 +77,7 @@ async fn take_greeting(
     link.send(&Answer::Accepted { lane: number, endpoint: lane.endpoint() });
     let complete = matches!(timeout(GREETING_TIMEOUT, lane.news()).await, Ok(Ok(News::Count(_))));
     if complete {
-        table.with(|shell, _| shell.note_reached());
+        table.with(|shell, _| shell.note_reached(by));
     }
     link.send(&Answer::Closed { lane: number, complete });
     lane.destroy(false).await;
@@ -81,6 +85,7 @@ async fn take_greeting(
 
 struct Task {
     id: LaneId,
+    by: ReachedBy,
     link: Arc<Link>,
     actions: mpsc::Receiver<Action>,
     table: Driver<NicShell>,
@@ -145,7 +150,7 @@ impl Task {
             let Some(news) = news else { continue };
             self.table.with(|shell, now| match news {
                 News::Count(pages) => {
-                    shell.note_reached();
+                    shell.note_reached(self.by);
                     shell.lanes.counted(now, &mut shell.nic.nic, id, pages);
                 }
                 News::Broken => shell.lanes.fence(now, id),

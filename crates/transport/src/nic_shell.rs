@@ -1,7 +1,7 @@
 //! What the threads of a NIC's process share: the NIC, and its queues to its owner.
 
+use std::io;
 use std::time::Duration;
-use std::{io, mem};
 
 use baton_runtime::{Driver, Shell};
 use minicbor::{Decode, Encode};
@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::lanes::{Action, Lanes};
 use crate::queue_pair::QueuePair;
-use crate::verbs::{Epoch, Event};
+use crate::verbs::{Epoch, Event, ReachedBy};
 use crate::{FaultyNic, LaneId, SharedMemory};
 
 /// What the NIC posts to its owner.
@@ -42,7 +42,7 @@ pub(crate) struct NicShell {
     /// Over TCP there are none.
     pub(crate) lanes: Lanes,
     pub(crate) lane_tasks: FxHashMap<LaneId, mpsc::Sender<Action>>,
-    is_reached: bool,
+    reached_by: Option<ReachedBy>,
     failure: Option<oneshot::Sender<io::Error>>,
 }
 
@@ -60,15 +60,16 @@ impl NicShell {
             connections_opened: 0,
             lanes: Lanes::default(),
             lane_tasks: FxHashMap::default(),
-            is_reached: false,
+            reached_by: None,
             failure: Some(failure),
         }
     }
 
     /// A sender has connected or, over RDMA, one of its writes has arrived.
-    pub(crate) fn note_reached(&mut self) {
-        if !mem::replace(&mut self.is_reached, true) {
-            self.queues.post(&Completion::Event(machine_time(), Event::Reached));
+    pub(crate) fn note_reached(&mut self, by: ReachedBy) {
+        if self.reached_by < Some(by) {
+            self.reached_by = Some(by);
+            self.queues.post(&Completion::Event(machine_time(), Event::Reached { by }));
             self.queues.notify();
         }
     }

@@ -21,6 +21,7 @@ use crate::queue_pair::{QueuePair, Side};
 use crate::rdma::incoming::Inbound;
 use crate::receive::Receiver;
 use crate::threads::socket_thread;
+use crate::verbs::ReachedBy;
 use crate::wire::Terms;
 use crate::{
     Encryption, FaultyNic, FenceKind, Nic, SharedMemory, device_watch, files, lane_shell, rdma,
@@ -69,7 +70,7 @@ pub async fn run() -> io::Result<()> {
     reload::follow_secret(secret.clone())?;
     let purpose = Purpose::writes_to(&address);
     tokio::spawn(net::serve(listener, secret, purpose, move |connection| async move {
-        serve_sender(connection, terms, inbound, table).await
+        serve_sender(connection, terms, incarnation, inbound, table).await
     }));
     driver.with(|shell, _| {
         shell.queues.post(&Completion::Started);
@@ -108,14 +109,12 @@ fn echo(mut owner: UnixStream) -> io::Result<()> {
 async fn serve_sender(
     connection: Connection,
     terms: Terms,
+    own_pool: Incarnation,
     inbound: Option<Arc<Inbound>>,
     table: Driver<NicShell>,
 ) -> io::Error {
     let (breaker, broken) = oneshot::channel();
     let number = table.with(|shell, _| {
-        if inbound.is_none() {
-            shell.note_reached();
-        }
         shell.connections_opened += 1;
         shell.connections.insert(shell.connections_opened, breaker);
         shell.connections_opened
@@ -128,10 +127,19 @@ async fn serve_sender(
     let task = thread.spawn(async move {
         let receive = async {
             let mut connection = Connection { stream: TcpStream::from_std(stream?)?, session };
-            terms.agree(&mut connection).await?;
+            // A sender of 0e5492c2 that only greets hangs up without its terms.
+            let agreed = terms.agree(&mut connection).await;
+            let by = match agreed {
+                Ok(Some(pool)) if pool == own_pool => ReachedBy::ItsOwnWorker,
+                _ => ReachedBy::Another,
+            };
+            if inbound.is_none() {
+                receivers.with(|shell, _| shell.note_reached(by));
+            }
+            agreed?;
             match inbound {
                 Some(inbound) => {
-                    Err(lane_shell::serve(connection, number, inbound, receivers).await)
+                    Err(lane_shell::serve(connection, number, by, inbound, receivers).await)
                 }
                 None => Receiver::new(connection, number, terms, receivers).run().await,
             }

@@ -168,27 +168,30 @@ pub struct Terms {
     pub encryption: Encryption,
     #[n(2)]
     pub transport: Transport,
+    /// A sender's own pool, which need not agree. By it a NIC tells its own worker's sender from another.
+    #[n(3)]
+    pub pool: Option<Incarnation>,
 }
 
 impl Terms {
     pub fn tcp(page_bytes: usize, encryption: Encryption) -> Self {
-        Self { page_bytes, encryption, transport: Transport::Tcp }
+        Self { page_bytes, encryption, transport: Transport::Tcp, pool: None }
     }
 
     pub fn rdma(page_bytes: usize) -> Self {
-        Self { page_bytes, encryption: Encryption::Off, transport: Transport::Rdma }
+        Self { page_bytes, encryption: Encryption::Off, transport: Transport::Rdma, pool: None }
     }
 
     /// Connects to the NIC that is advertised at `address`, if it has the same terms.
     pub(crate) async fn dial(self, address: &str, secret: &Secret) -> io::Result<Connection> {
         let mut connection = net::dial(address, secret, Purpose::writes_to(address)).await?;
         let agreed = self.agree(&mut connection).await;
-        agreed.inspect_err(|error| net::report(address, error)).map(|()| connection)
+        agreed.inspect_err(|error| net::report(address, error)).map(|_| connection)
     }
 
     /// Each end sends a byte of length, and its terms in CBOR. They are always encrypted, so that
-    /// nobody on the path can switch encryption off.
-    pub async fn agree(self, connection: &mut Connection) -> io::Result<()> {
+    /// nobody on the path can switch encryption off. Returns the other end's [`Terms::pool`].
+    pub async fn agree(self, connection: &mut Connection) -> io::Result<Option<Incarnation>> {
         let Connection { stream, session: Session { sending, receiving } } = connection;
         let mut ours = minicbor::to_vec(self).expect("they are plain data");
         let (length, tag) =
@@ -200,7 +203,7 @@ impl Terms {
         stream.read_exact(&mut tag).await?;
         receiving.decrypt(&mut theirs, tag)?;
         let theirs = minicbor::decode(&theirs).map_err(|error| format!("unknown terms: {error}"));
-        theirs.and_then(|theirs| self.compare(theirs)).map_err(invalid)
+        theirs.and_then(|theirs| self.compare(theirs).map(|()| theirs.pool)).map_err(invalid)
     }
 
     fn compare(self, theirs: Self) -> Result<(), String> {

@@ -12,7 +12,7 @@ use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_runtime::{Connection, Purpose, Secret, encrypt_records, net};
 use baton_transport::process::{self, Setup};
 use baton_transport::send::{self, Outcome, TransferId};
-use baton_transport::verbs::{Command, Epoch, Event, Sender};
+use baton_transport::verbs::{Command, Epoch, Event, ReachedBy, Sender};
 use baton_transport::wire::{Packet, Terms, Write};
 use baton_transport::{
     Encryption, Fault, FaultKind, FenceKind, Memory, NicLink, NicReport, NicSupervisor, PageSender,
@@ -137,7 +137,7 @@ impl Bench {
         for (page, bytes) in pages(PAGES).into_iter().zip(bytes.chunks(page_bytes)) {
             source.write(page, 0, bytes);
         }
-        let sender = PageSender::start(source, Secret::new(""), encryption).unwrap();
+        let sender = PageSender::start(source, None, Secret::new(""), encryption).unwrap();
         let (id, (ticket, epoch)) = (TransferId(1), self.bind(PAGES).await);
         sender.command(send::Command::Open { id, nic, ticket, epoch });
         sender.command(send::Command::Send { id, pages: pages(PAGES) });
@@ -360,6 +360,20 @@ async fn ends_that_disagree_on_their_terms_move_no_page() {
             assert!(bench.refusal_of(terms).await.contains(flag));
         }
         assert!(bench.refusal_of(Terms::rdma(SMALL)).await.contains("the same --transport"));
+    };
+    with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
+}
+
+#[tokio::test]
+async fn a_nic_tells_its_own_workers_sender_from_another() {
+    let test = async |bench: &Bench| {
+        for (pool, expected) in [(1, ReachedBy::ItsOwnWorker), (2, ReachedBy::Another)] {
+            let (memory, pool) = (SharedMemory::create(1, SMALL).unwrap(), Some(Incarnation(pool)));
+            let sender = PageSender::start(memory, pool, Secret::new(""), Encryption::On).unwrap();
+            sender.greet(bench.address.clone()).await;
+            let by = |it| if let Event::Reached { by } = it { Some(by) } else { None };
+            assert_eq!(bench.event(by).await, expected);
+        }
     };
     with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
 }

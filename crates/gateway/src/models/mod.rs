@@ -162,7 +162,10 @@ impl Models {
             self.are_cards_stale |= self[id].handle_welcome(link, info);
         }
         let is_current = self[id].router.handle_reply(now, link, reply);
-        if matches!(reply, Reply::Welcome(_) | Reply::NicReached) {
+        if matches!(
+            reply,
+            Reply::Welcome(_) | Reply::NicReached | Reply::NicUnreached(_, Some(true))
+        ) {
             self.review_survey(now);
         }
         is_current

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::{
-    BatchLoad, Load, Member, NodeId, Refusal, Reply, Role, TtftObjective, WorkerInfo,
+    BatchLoad, Call, Load, Member, NodeId, Refusal, Reply, Role, TtftObjective, WorkerInfo,
 };
 
 use super::Router;
@@ -153,38 +153,39 @@ fn the_last_worker_begins_no_stream_that_it_could_not_compute_again() {
     assert_eq!(route(50_001), Err(super::NoRoute::NoWorkers));
 }
 
-mod known_issues {
-    use baton_protocol::Call;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "no other worker dialled it")]
-    fn a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come() {
-        let mut router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
-        let first = router.links.iter().next().unwrap().id;
-        router.handle_reply(NOW, first, &Reply::NicUnreached("nic".into()));
-        let both = [("d0", Role::Decode), ("p0", Role::Prefill)];
-        let both = both.map(|(name, role)| Member::new(name, role, name));
-        for now in (1..200).map(|it| NOW + it * Duration::from_millis(100)) {
-            if now == NOW + Duration::from_secs(10) {
-                router.handle_members(now, &both);
-            }
-            router.tick(now);
-            for action in Vec::from_iter(router.poll_actions()) {
-                let (link, reply) = match action {
-                    Action::Dial(link, _) => {
-                        router.handle_link_up(now, link);
-                        (link, welcome(false))
-                    }
-                    Action::Call(link, Call::DialNic(_)) if link != first => return,
-                    Action::Call(link, Call::DialNic(_)) => (link, Reply::NicReached),
-                    Action::Call(link, _) => (link, Reply::Load(Load::default())),
-                    _ => continue,
-                };
-                router.handle_reply(now, link, &reply);
-            }
+/// Only a worker's own sender reaches its NIC, as behind a firewall.
+#[test]
+fn a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come() {
+    let mut router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
+    let first = router.links.iter().next().unwrap().id;
+    router.handle_reply(NOW, first, &Reply::NicUnreached("nic".into(), None));
+    let both = [("d0", Role::Decode), ("p0", Role::Prefill)];
+    let both = both.map(|(name, role)| Member::new(name, role, name));
+    for now in (1..200).map(|it| NOW + it * Duration::from_millis(100)) {
+        if now == NOW + Duration::from_secs(10) {
+            assert!(router.is_ready(), "it can work alone");
+            router.handle_members(now, &both);
         }
-        panic!("no other worker dialled it");
+        router.tick(now);
+        for action in Vec::from_iter(router.poll_actions()) {
+            let (link, reply) = match action {
+                Action::Dial(link, _) => {
+                    router.handle_link_up(now, link);
+                    (link, welcome(false))
+                }
+                Action::Call(link, Call::DialNic(_)) if link != first => {
+                    assert!(!router.is_ready());
+                    router.handle_reply(now, first, &Reply::NicReached);
+                    return assert!(router.is_ready());
+                }
+                Action::Call(link, Call::DialNic(nic)) => {
+                    (link, Reply::NicUnreached(nic, Some(true)))
+                }
+                Action::Call(link, _) => (link, Reply::Load(Load::default())),
+                _ => continue,
+            };
+            router.handle_reply(now, link, &reply);
+        }
     }
+    panic!("no other worker dialled it");
 }

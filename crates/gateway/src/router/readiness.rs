@@ -3,6 +3,7 @@
 //!
 //! Pages take another path than calls do, so a worker counts as able to decode only once another has
 //! reached its NIC. That is asked once in its life: proxies act on `/health`, so a fault must not fail it.
+//! One that works alone need only have reached it itself, until a second comes.
 //!
 //! Where pages are pulled, the path begins at prefill's sidecars, which no call reaches either. So both
 //! stages must have moved a page: a request's, or else a sample whose handle the gateway passes on.
@@ -49,7 +50,7 @@ impl Router {
     pub(crate) fn is_ready(&self) -> bool {
         (self.has_met_everyone || self.has_tried_everyone())
             && (self.staffs().values().any(Staff::can_serve)
-                || self.working_alone().any(|it| it.node.unreached_nic.is_none()))
+                || self.working_alone().any(can_reach_own_nic))
     }
 
     /// The workers that do both stages of new requests, since no two can work together.
@@ -83,7 +84,7 @@ impl Router {
             let others = staffs.keys().filter(|&&it| it != link.node.group);
             let others = others.map(|&it| format!("; others have {}", self.groups[it].pages));
             let verdict = match &link.node.unreached_nic {
-                None if alone.contains(&link.id) => Ok(()),
+                _ if alone.contains(&link.id) && can_reach_own_nic(link) => Ok(()),
                 _ if !staffs[&link.node.group].has_both_stages() => Err(format!(
                     "no worker for the other stage has {own}{}",
                     String::from_iter(others)
@@ -113,14 +114,24 @@ impl Router {
             .for_each(|node| self.have_nic_dialled(node));
     }
 
+    /// A newcomer's own, and that of any worker which has been alone, and is not ready again until then.
+    pub(super) fn have_nics_dialled_for(&mut self, newcomer: NodeId) {
+        let waiting =
+            self.links.iter().filter(|it| it.id.node == newcomer || it.node.has_reached_own_nic);
+        Vec::from_iter(waiting.map(|it| it.id.node))
+            .into_iter()
+            .for_each(|node| self.have_nic_dialled(node));
+    }
+
     /// By each worker in turn that might send it pages, if none has reached it yet.
-    pub(super) fn have_nic_dialled(&mut self, node: NodeId) {
+    fn have_nic_dialled(&mut self, node: NodeId) {
         let Some(link) = self.links.get(node).filter(|it| it.takes_work()) else { return };
         let Worker { unreached_nic: Some(nic), info: Some(info), .. } = &link.node else { return };
         if is_unproved_source(link) {
             return self.links.tell(link.id, Call::StageSample);
         }
-        let is_alone = self.reviewed_at >= link.node.welcomed_at + OWN_DIAL_AFTER
+        let is_alone = !link.node.has_reached_own_nic
+            && self.reviewed_at >= link.node.welcomed_at + OWN_DIAL_AFTER
             && self.working_alone().any(|it| it.id == link.id);
         let senders = Vec::from_iter(self.links.iter().filter(|it| {
             let is_like = it.node.group == link.node.group;
@@ -166,6 +177,10 @@ impl Router {
         }
         staffs
     }
+}
+
+fn can_reach_own_nic(link: &Link<Worker>) -> bool {
+    link.node.unreached_nic.is_none() || link.node.has_reached_own_nic
 }
 
 fn is_unproved_source(Link { node, member, .. }: &Link<Worker>) -> bool {

@@ -141,8 +141,9 @@ pub enum Reply {
 
     /// Before a welcome: no other worker has yet reached this one's NIC, which has that address.
     /// Where pages are pulled, either stage says it until each of its sidecars has moved a page.
+    /// It is said again, with `true`, once its own sender has reached it.
     #[n(17)]
-    NicUnreached(#[cbor(n(0), with = "text")] Arc<str>),
+    NicUnreached(#[cbor(n(0), with = "text")] Arc<str>, #[n(1)] Option<bool>),
     /// To every gateway: one has.
     #[n(18)]
     NicReached,

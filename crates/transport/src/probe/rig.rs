@@ -68,7 +68,7 @@ impl Rig {
         let (source, pool) =
             (SharedMemory::create(pages, page_bytes)?, SharedMemory::create(pages, page_bytes)?);
         let secret = Secret::new(&format!("{:x}", rand::random::<u128>()));
-        let outbound = Outbound::open(&settings, &source, secret.clone())?;
+        let outbound = Outbound::open(&settings, &source, None, secret.clone())?;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
         rustix::net::sockopt::set_tcp_nodelay(&listener, true)?;

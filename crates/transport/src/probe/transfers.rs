@@ -22,7 +22,8 @@ pub(super) struct Transfers {
 
 impl Transfers {
     pub(super) fn new(rig: Rig, settings: &rdma::Settings) -> io::Result<Self> {
-        let sender = PageSender::start_rdma(rig.source.clone(), rig.secret.clone(), settings)?;
+        let sender =
+            PageSender::start_rdma(rig.source.clone(), None, rig.secret.clone(), settings)?;
         let (mut source, mut bytes) = (rig.source.clone(), vec![0; rig.source.page_bytes()]);
         for id in source.all_pages() {
             rand::rng().fill(&mut bytes[..]);

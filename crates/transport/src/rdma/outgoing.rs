@@ -77,6 +77,7 @@ impl Outbound {
     pub(crate) fn open(
         settings: &Settings,
         memory: &SharedMemory,
+        pool: Option<Incarnation>,
         secret: Secret,
     ) -> io::Result<Arc<Self>> {
         let device = Device::open(settings)?;
@@ -84,7 +85,7 @@ impl Outbound {
             device,
             domain: Domain::for_sending(device, memory)?,
             secret,
-            terms: Terms::rdma(memory.page_bytes()),
+            terms: Terms { pool, ..Terms::rdma(memory.page_bytes()) },
             lanes_opened: AtomicU64::new(0),
             controls: Mutex::default(),
         }))
