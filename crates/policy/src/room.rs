@@ -3,6 +3,7 @@
 //! A tenant that is refused holds nothing, and must have a share all the same. So it counts as active
 //! from when it asks, and tenants over an equal share must leave room for its next request.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,11 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 const LONG_PROMPT_TOKENS: usize = 100_000;
 const KEPT_FROM_LONG_PROMPTS_FOR: Duration = Duration::from_secs(9);
 
+/// Or a trickle of shorter requests would keep such a prompt out of an idle pool for ever. Its turn is open
+/// for a moment, since an attempt asks for pages twice, and may be made again.
+const LONG_PROMPTS_TURN_EVERY: Duration = Duration::from_secs(30);
+const TURN_OPEN_FOR: Duration = Duration::from_secs(1);
+
 /// An engine's pool, in its own pages.
 #[derive(Clone, Copy)]
 pub struct PoolSpace {
@@ -42,6 +48,8 @@ pub struct Room {
     /// The same for those that no longer count as active.
     asked_earlier: BTreeMap<Account, (Duration, usize)>,
     swept_at: Duration,
+    /// When a long prompt was last given room that was being kept.
+    turn_began_at: Cell<Option<Duration>>,
 }
 
 impl Room {
@@ -89,7 +97,7 @@ impl Room {
 
     /// Whether a new request of `pages`, of which the pool lacks `new_pages`, would take its tenant
     /// over an equal share, and leave no room for another that is within one. Where their weights differ,
-    /// what small tenants leave is counted in their shares too.
+    /// what small tenants leave is counted in their shares too. Ask only if the pool has its pages: a no may use up a turn.
     pub fn is_kept_from(
         &self,
         now: Duration,
@@ -99,35 +107,54 @@ impl Room {
         pool: PoolSpace,
         holdings: impl Iterator<Item = (Account, f64)>,
     ) -> bool {
-        let left = pool.available.saturating_sub(new_pages + pool.size / SLACK_DIVISOR);
+        let left = pool.available.saturating_sub(new_pages);
         let is_long = |pages: usize| pages * pool.page_tokens >= LONG_PROMPT_TOKENS;
+        let is_recent = |at: Duration| now - at < KEPT_FOR;
         let earlier = self.asked_earlier.iter().take_while(|_| is_long(new_pages));
-        let others = self.asked.iter().chain(earlier).filter(|(other, (at, wanted))| {
-            // A long prompt that may come has no better claim than one that is here.
-            let goes_first = is_long(new_pages) && !is_long(*wanted);
-            let kept_for = if goes_first { KEPT_FROM_LONG_PROMPTS_FOR } else { KEPT_FOR };
-            **other != account && other.class == account.class && now - *at < kept_for
-        });
-        let mut shut_out = others.filter(|(_, (_, wanted))| *wanted > left).peekable();
-        shut_out.peek().is_some() && {
-            let holdings = holdings.chain(shut_out.clone().map(|(&other, _)| (other, 0.0)));
-            let shares = self.shares(account.class, pool, holdings, Some(account));
-            let gives_way_to = |other: Account, wanted: f64| match other.weight.cmp(&account.weight)
-            {
-                Ordering::Equal => shares.is_within_equal(other, wanted),
-                Ordering::Less => {
-                    shares.is_within_equal(other, wanted)
-                        && !shares.is_within_fair(account, pages as f64 + wanted)
+        let others = self.asked.iter().chain(earlier);
+        let others = others.filter(|(it, _)| **it != account && it.class == account.class);
+        let mut shut_out = others
+            .filter(|&(_, &(at, wanted))| match is_recent(at) {
+                true => wanted > left.saturating_sub(pool.size / SLACK_DIVISOR),
+                // A long prompt that may come has no better claim than one that is here.
+                false => {
+                    now - at < KEPT_FROM_LONG_PROMPTS_FOR
+                        && is_long(new_pages)
+                        && !is_long(wanted)
+                        && wanted > left
                 }
-                Ordering::Greater => {
-                    shares.is_within_equal(other, wanted)
-                        || (shares.is_within_fair(other, wanted)
-                            && !shares.is_within_fair(account, pages as f64))
-                }
-            };
-            !shares.is_within_equal(account, pages as f64)
-                && shut_out.any(|(&other, &(_, wanted))| gives_way_to(other, wanted as f64))
+            })
+            .peekable();
+        if shut_out.peek().is_none() {
+            return false;
         }
+        let holdings = holdings.chain(shut_out.clone().map(|(&other, _)| (other, 0.0)));
+        let shares = self.shares(account.class, pool, holdings, Some(account));
+        let gives_way_to = |other: Account, wanted: f64| match other.weight.cmp(&account.weight) {
+            Ordering::Equal => shares.is_within_equal(other, wanted),
+            Ordering::Less => {
+                shares.is_within_equal(other, wanted)
+                    && !shares.is_within_fair(account, pages as f64 + wanted)
+            }
+            Ordering::Greater => {
+                shares.is_within_equal(other, wanted)
+                    || (shares.is_within_fair(other, wanted)
+                        && !shares.is_within_fair(account, pages as f64))
+            }
+        };
+        let owed = shut_out.filter(|&(&other, &(_, wanted))| gives_way_to(other, wanted as f64));
+        !shares.is_within_equal(account, pages as f64)
+            && owed
+                .map(|(_, &(at, _))| at)
+                .max()
+                .is_some_and(|at| is_recent(at) || !self.take_turn(now))
+    }
+
+    /// The turn is the pool's, or several tenants with long prompts would have all of its time.
+    fn take_turn(&self, now: Duration) -> bool {
+        let last = self.turn_began_at.get().filter(|&at| now < at + LONG_PROMPTS_TURN_EVERY);
+        self.turn_began_at.set(last.or(Some(now)));
+        last.is_none_or(|at| now < at + TURN_OPEN_FOR)
     }
 }
 
@@ -137,25 +164,38 @@ mod tests {
 
     use super::*;
 
-    /// From an empty pool of 20,000 pages, 5 s after another tenant asked for `earlier_pages`.
-    fn is_kept_out(pages: usize, earlier_pages: usize) -> bool {
+    /// At which of these seconds an empty pool of 20,000 pages takes them, each 5 s after another tenant asked for
+    /// `earlier_pages`.
+    fn admitted_at(pages: usize, earlier_pages: usize, seconds: &[u64]) -> Vec<u64> {
         let [one, other] = [b"a", b"b"].map(|it| Account::ordinary(Tenant::named(it)));
         let (mut room, size) = (Room::default(), 20_000);
-        room.note(Duration::ZERO, other, earlier_pages);
         let pool = PoolSpace { page_tokens: 16, size, whole_size: size, available: size };
-        room.is_kept_from(Duration::from_secs(5), one, pages, pages, pool, std::iter::empty())
+        let is_admitted = |&second: &u64| {
+            room.note(Duration::from_secs(second - 5), other, earlier_pages);
+            !room.is_kept_from(
+                Duration::from_secs(second),
+                one,
+                pages,
+                pages,
+                pool,
+                std::iter::empty(),
+            )
+        };
+        seconds.iter().copied().filter(is_admitted).collect()
     }
 
     #[test]
     fn an_empty_pool_is_not_kept_from_one_long_prompt_for_another() {
-        assert!(!is_kept_out(12_500, 7500));
+        assert_eq!(admitted_at(12_500, 7500, &[5, 15]), [5, 15]);
     }
 
-    mod known_issues {
-        #[test]
-        #[should_panic(expected = "an empty pool refused it")]
-        fn a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones() {
-            assert!(!super::is_kept_out(16_000, 4000), "an empty pool refused it");
-        }
+    #[test]
+    fn nor_for_a_shorter_one_that_would_fit_beside_it() {
+        assert_eq!(admitted_at(16_000, 4000, &[5, 15]), [5, 15]);
+    }
+
+    #[test]
+    fn a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones() {
+        assert_eq!(admitted_at(16_000, 4001, &[5, 5, 15, 25, 35, 45]), [5, 5, 35]);
     }
 }
