@@ -101,6 +101,36 @@ fn the_last_worker_goes_on_with_every_stream_and_serves_new_requests() {
     }
 }
 
+/// Its pool has 6,400 tokens.
+fn is_served_by_the_last_worker(tokens: [u32; 2]) -> bool {
+    let scenario = elastic(1, 1, 400).loaded(1.0, tokens, 5..6);
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    scenario.with(2000..100_000, Harm::Kill(prefill)).play().1[0].fate() == Fate::Complete
+}
+
+#[test]
+fn the_last_worker_serves_a_request_that_its_pool_holds_only_once() {
+    for tokens in [[4000, 5], [6380, 5], [10, 4000]] {
+        assert!(is_served_by_the_last_worker(tokens), "{tokens:?} was not served");
+    }
+}
+
+/// The two do not fit together, so one of them is also paused there, and computed again.
+#[test]
+fn the_last_worker_goes_on_with_streams_that_its_pool_holds_only_once() {
+    for harm in [Harm::Kill, Harm::Freeze, Harm::Drain] {
+        for prompts in [&[4000][..], &[3300, 2900]] {
+            let load =
+                |it: Scenario, (second, &tokens)| it.loaded(1.0, [tokens, 400], second..second + 1);
+            let scenario = (1..).zip(prompts).fold(elastic(1, 1, 400), load);
+            let harm = harm(scenario.setup.with_role(Role::Decode).next().unwrap());
+            let scenario = scenario.with(2600..200_000, harm);
+            let records = scenario.play().1;
+            assert!(records.iter().all(|it| it.fate() == Fate::Complete), "{scenario}");
+        }
+    }
+}
+
 /// Its pool is so small that it refuses prompts after it has granted their tickets.
 #[test]
 fn the_last_worker_fences_the_pages_that_it_sends_itself() {
@@ -142,11 +172,8 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "it was not served")]
-    fn the_last_worker_serves_a_request_that_its_pool_holds_only_once() {
-        let scenario = elastic(1, 1, 400).loaded(1.0, [4000, 5], 5..6);
-        let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
-        let records = scenario.with(2000..100_000, Harm::Kill(prefill)).play().1;
-        assert!(is_finished(&records[0]), "it was not served");
+    fn the_last_worker_serves_a_request_that_needs_the_last_page_of_its_pool() {
+        assert!(is_served_by_the_last_worker([6390, 5]), "it was not served");
     }
 
     #[test]

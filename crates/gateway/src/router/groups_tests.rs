@@ -149,8 +149,8 @@ fn a_stray_worker_with_other_weights_gets_no_new_request_while_the_pair_is_silen
 fn the_last_worker_begins_no_stream_that_it_could_not_compute_again() {
     let router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
     let route = |tokens_max| router.route(NOW, &super::Demand { tokens_max, ..demand_of(0) });
-    assert!(route(50_000).is_ok());
-    assert_eq!(route(50_001), Err(super::NoRoute::NoWorkers));
+    assert!(route(99_984).is_ok());
+    assert_eq!(route(99_985), Err(super::NoRoute::NoWorkers));
 }
 
 /// Only a worker's own sender reaches its NIC, as behind a firewall.

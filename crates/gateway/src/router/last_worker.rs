@@ -1,7 +1,7 @@
 //! The last elastic worker with a model's weights does both stages of a request.
 //!
-//! Its pages still cross under a ticket, from its sender to its own NIC. So they are fenced and checked
-//! like any others, and its pool must hold the sequence twice.
+//! The sequence's last page still crosses under a ticket, from its sender to its own NIC, so its pool must
+//! hold that one twice. The stream shares the others with its prompt.
 
 use baton_protocol::{EngineDigest, Priority};
 use rustc_hash::{FxHashMap, FxHashSet};

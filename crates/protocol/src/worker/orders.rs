@@ -59,6 +59,9 @@ pub struct Reserve {
     pub class: Option<Class>,
     #[n(46)]
     pub weight: Option<Weight>,
+    /// `source` is this worker. Its prompt hands over all pages but the last, and the ticket is for that one.
+    #[n(47)]
+    pub is_own_source: Option<bool>,
 }
 
 impl Reserve {

@@ -38,6 +38,10 @@ impl Arrivals {
         self.streams.get(&owner).map(|(stream, _)| stream)
     }
 
+    pub(super) fn get_mut(&mut self, owner: Owner) -> Option<&mut Stream> {
+        self.streams.get_mut(&owner).map(|(stream, _)| stream)
+    }
+
     pub(super) fn owners(&self) -> impl Iterator<Item = Owner> {
         self.streams.keys().copied()
     }
@@ -56,10 +60,10 @@ impl Arrivals {
         self.streams.insert(stream.answer.owner, (stream, tokens));
     }
 
-    pub(super) fn remove(&mut self, owner: Owner) -> Option<Stream> {
+    pub(super) fn remove(&mut self, owner: Owner) -> Option<(Stream, usize)> {
         let (stream, tokens) = self.streams.remove(&owner)?;
         let total = &mut self.totals[stream.answer.account.class];
         *total = Total { streams: total.streams - 1, tokens: total.tokens - tokens };
-        Some(stream)
+        Some((stream, tokens))
     }
 }

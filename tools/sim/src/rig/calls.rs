@@ -32,6 +32,7 @@ pub fn reservation(
         weight: None,
         earlier: SealedLog::default(),
         source: NodeId(1),
+        is_own_source: None,
         tokens: tokens as u32,
         blocks,
         max_tokens: 1,
