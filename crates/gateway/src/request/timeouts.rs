@@ -158,7 +158,8 @@ impl Request {
             && retries
                 .excused_token_at()
                 .is_some_and(|at| context.awake - at <= MISSING_LOG_WAIT_MAX);
-        let may_run_on = (self.may_overrun(context) && is_progressing) || is_excused;
+        let gives_way = self.is_refused_when_late(context);
+        let may_run_on = (self.may_overrun(context) && is_progressing && !gives_way) || is_excused;
         let (now, limit) =
             (context.awake, self.details.deadlines.first_token_limit(context.objective));
         // A resume has had its first token. To end it would throw away the progress towards its next.
@@ -176,7 +177,11 @@ impl Request {
             self.answer.announce_catching_up(context, now.saturating_sub(CATCHING_UP_AFTER));
         }
         let waits_for_table = self.takeover.is_swapping();
-        let late = if waits_for_table { Error::UNSWAPPED } else { Error::NO_FIRST_TOKEN };
+        let late = match waits_for_table {
+            true => Error::UNSWAPPED,
+            false if gives_way && is_progressing => Error::busy(self.class),
+            false => Error::NO_FIRST_TOKEN,
+        };
         let (mut is_refused, mut is_late) = (false, false);
         self.answer.fail(context, |newcomer| {
             let newcomer =
@@ -194,6 +199,13 @@ impl Request {
         } else if is_late && !waits_for_table {
             context.router.overload[self.class].count_unserved();
         }
+    }
+
+    /// It is batch work that has given way, and has no answer to lose. Its retry finds its passes cached.
+    fn is_refused_when_late(&self, context: &Context) -> bool {
+        let limit = self.state.transfer().map(|it| self.limit_at(context, it.route.source));
+        self.answer.log.origin.is_none()
+            && limit.is_some_and(|it| !it.may_overrun && it.may_give_way == Some(true))
     }
 
     /// Whether the token of this attempt may come after the limit.

@@ -183,7 +183,7 @@ pub struct FirstTokenLimit {
     /// It is not failed while its own passes or transfer make progress.
     #[n(1)]
     pub may_overrun: bool,
-    /// The same, for batch work that is to be late only if interactive prompts need its time.
+    /// It is batch work that may miss the limit if interactive prompts need its time. A new request is then refused.
     #[n(2)]
     pub may_give_way: Option<bool>,
 }

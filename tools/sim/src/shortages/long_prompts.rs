@@ -45,18 +45,24 @@ fn beside_chats(scenario: Scenario, every_ms: usize, from_ms: u64) -> Records {
     let records = scenario.sending(MODEST, ask(20_000, 2), chats).until(from_ms + 40_000);
     let harmed = records.of(MODEST).filter(|it| is_good(it) != Some(true)).count();
     assert_eq!(harmed, 0, "interactive requests were refused or late");
-    assert_eq!(records.0[0].fate(), Fate::Complete);
+    assert_eq!(records.of(HOG).last().unwrap().fate(), Fate::Complete);
     records
 }
 
 fn is_in_time(record: &Record) -> bool {
     let limit = record.due + promised_first_token(record.prompt_tokens);
-    record.first_token().unwrap_or(Duration::MAX) <= limit
+    record.first_token().unwrap_or(record.connections[0].ended) <= limit
 }
 
+/// Both together need more time than the worker has. The batch client tries again once the others have gone.
 #[test]
-fn a_long_batch_prompt_gets_no_interactive_request_refused() {
-    beside_chats(with_a_long_batch_prompt(2), 200, 1000);
+fn a_long_batch_prompt_gets_no_interactive_request_refused_and_is_itself_refused_in_time() {
+    let batch = Ask { class: Class::Batch, shared: 250_000, ..ask(0, 2) };
+    let records = beside_chats(fleet(100_000).sending(HOG, batch, [500, 30_000]), 200, 1000);
+    let [first, retry] = Vec::from_iter(records.of(HOG))[..] else { unreachable!() };
+    assert!(is_in_time(first), "it had neither a token nor an error in time");
+    assert_eq!(first.fate(), Fate::Busy);
+    assert!(retry.first_token().unwrap() < retry.due + Duration::from_secs(4), "it began afresh");
 }
 
 #[test]
@@ -108,14 +114,6 @@ fn one_long_prompt_gets_none_of_its_tenants_short_ones_refused() {
 mod known_issues {
     use super::*;
 
-    /// Both together need more time than the worker has.
-    #[test]
-    #[should_panic(expected = "its first token was late")]
-    fn a_long_batch_prompt_that_gives_way_has_its_first_token_in_time() {
-        let records = beside_chats(with_a_long_batch_prompt(2), 200, 1000);
-        assert!(is_in_time(&records.0[0]), "its first token was late");
-    }
-
     /// The interactive prompts need nearly all of the worker, and the batch one keeps its deadline.
     #[test]
     #[should_panic(expected = "an interactive request was refused")]
@@ -129,6 +127,28 @@ mod known_issues {
         };
         assert_eq!(served(None), 100, "the control");
         assert_eq!(served(Some(1000)), 100, "an interactive request was refused");
+    }
+
+    #[test]
+    fn scan() {
+        for chats_ms in [14, 17, 25] {
+            for every_ms in [30, 33, 36, 39, 42, 45] {
+                let served = |batch_until_ms| {
+                    let mut scenario = fleet(100_000)
+                        .sending(
+                            HOG,
+                            Ask { class: Class::Batch, ..ask(20, 300) },
+                            every(20, 500..batch_until_ms),
+                        )
+                        .sending(MODEST, ask(20, 100), every(chats_ms, 500..14_000))
+                        .sending(MODEST, ask(8000, 1), every(every_ms, 9000..13_000));
+                    scenario.setup.is_elastic = true;
+                    scenario.until(16_000).of(MODEST).filter(|it| it.fate() == Fate::Busy).count()
+                };
+                println!("SCAN {chats_ms} {every_ms}: {} {}", served(0), served(14_000));
+            }
+        }
+        panic!();
     }
 
     /// That prompt needs two thirds of the time until it would be failed.
