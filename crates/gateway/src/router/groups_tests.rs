@@ -8,8 +8,8 @@ use baton_protocol::{
 };
 
 use super::Router;
-use super::choice::WorkerLink;
 use super::tests::{demand_of, welcome};
+use super::worker::WorkerLink;
 use crate::Action;
 
 /// The list has settled by then.
@@ -145,9 +145,67 @@ fn a_stray_worker_with_other_weights_gets_no_new_request_while_the_pair_is_silen
     assert!(decodes_chosen(&router).is_empty() && !router.is_ready());
 }
 
+fn able_to_work_alone(decodes: usize) -> Router {
+    fleet(0, decodes, |_, info, _| info.capabilities.sends_to_itself = Some(true))
+}
+
+#[test]
+fn a_versions_last_worker_does_both_stages_only_of_its_own_answers() {
+    let router = fleet(1, 1, |name, info, _| {
+        info.capabilities.sends_to_itself = Some(true);
+        (info.layout, info.weights) = (name.into(), Some(u64::from(name == "d0")));
+    });
+    assert!(decodes_chosen(&router).is_empty() && !router.is_ready());
+    for link in router.links.iter() {
+        let begun = super::Demand { engine: link.node.engine, ..demand_of(0) };
+        assert_eq!(router.route(NOW, &begun).map(|it| [it.source, it.decode]), Ok([link.id; 2]));
+    }
+}
+
+#[test]
+fn a_new_gateway_that_reaches_one_worker_of_three_uses_it_only_if_it_has_had_a_peer() {
+    let mut router = able_to_work_alone(3);
+    let [last, gone @ ..] = &Vec::from_iter(router.links.iter().map(|it| it.id))[..] else {
+        unreachable!()
+    };
+    for &link in gone {
+        router.handle_link_down(NOW, link, true);
+        router.links.get_mut(link.node).unwrap().node.engine = None;
+    }
+    assert!(router.is_ready() && decodes_chosen(&router).len() == 1);
+    router.handle_reply(NOW, *last, &Reply::NicUnreached("nic".into(), Some(true)));
+    assert!(!router.is_ready() && decodes_chosen(&router).is_empty());
+}
+
+#[test]
+fn a_worker_is_not_the_last_while_anothers_link_has_only_just_broken() {
+    for was_refused in [false, true] {
+        let mut router = able_to_work_alone(2);
+        let other = router.links.iter().next().unwrap().id;
+        router.handle_link_down(NOW, other, was_refused);
+        let is_served = |ms| router.route(NOW + Duration::from_millis(ms), &demand_of(0)).is_ok();
+        assert_eq!([0, 499, 500].map(is_served), [was_refused, was_refused, true]);
+        assert!(router.is_ready());
+    }
+}
+
+#[test]
+fn nor_while_some_are_listed_that_this_gateway_does_not_call() {
+    let mut router = able_to_work_alone(120);
+    let mut members = Vec::from_iter(router.listed.values().cloned());
+    members.extend((0..6).map(|it| Member::new(format!("g{it}"), Role::Gateway, "")));
+    router.handle_members(NOW, &members);
+    router.links.retain(|it| it.node.is_neighbour);
+    assert!(router.links.iter().len() < 120);
+    for link in Vec::from_iter(router.links.iter().skip(1).map(|it| it.id)) {
+        router.handle_link_down(NOW, link, true);
+    }
+    assert!(decodes_chosen(&router).is_empty());
+}
+
 #[test]
 fn the_last_worker_begins_no_stream_that_it_could_not_compute_again() {
-    let router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
+    let router = able_to_work_alone(1);
     let route = |tokens_max| router.route(NOW, &super::Demand { tokens_max, ..demand_of(0) });
     assert!(route(99_984).is_ok());
     assert_eq!(route(99_985), Err(super::NoRoute::NoWorkers));
@@ -156,7 +214,7 @@ fn the_last_worker_begins_no_stream_that_it_could_not_compute_again() {
 /// Only a worker's own sender reaches its NIC, as behind a firewall.
 #[test]
 fn a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come() {
-    let mut router = fleet(0, 1, |_, info, _| info.capabilities.sends_to_itself = Some(true));
+    let mut router = able_to_work_alone(1);
     let first = router.links.iter().next().unwrap().id;
     router.handle_reply(NOW, first, &Reply::NicUnreached("nic".into(), None));
     let both = [("d0", Role::Decode), ("p0", Role::Prefill)];

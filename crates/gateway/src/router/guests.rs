@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, Call, EngineDigest, Member, NodeId, Priority, Role};
 
-use super::choice::WorkerLink;
+use super::worker::WorkerLink;
 use super::{Affinity, Router, Worker};
 use crate::LinkId;
 

@@ -1,67 +1,84 @@
-//! The last elastic worker with a model's weights does both stages of a request.
+//! A model's last worker does both stages of a request, if it is elastic. So does the last with the weights
+//! that began an answer, for that answer alone: no other could go on with it.
 //!
 //! The sequence's last page still crosses under a ticket, from its sender to its own NIC, so its pool must
 //! hold that one twice. The stream shares the others with its prompt.
 
-use baton_protocol::{EngineDigest, Priority};
-use rustc_hash::{FxHashMap, FxHashSet};
+use std::time::Duration;
 
-use super::choice::{Choice, WorkerLink};
-use super::worker::Worker;
-use super::{NoRoute, Route};
+use baton_protocol::{EngineDigest, Priority};
+use rustc_hash::FxHashSet;
+
+use super::choice::Choice;
+use super::worker::{Worker, WorkerLink};
+use super::{NoRoute, Route, Router};
 use crate::LinkId;
 use crate::links::{Link, Links};
 
-/// The workers that can do both stages, and whose weights no other worker in service has.
-pub(super) fn last_of_their_weights(links: &Links<Worker>) -> impl Iterator<Item = &Link<Worker>> {
-    let serving = links.iter().filter(|it| it.is_answering() && !it.is_draining);
-    let serving = serving.filter_map(|it| Some((it, it.node.info.as_ref()?)));
-    let mut counts = FxHashMap::<Option<EngineDigest>, usize>::default();
-    serving.clone().for_each(|(it, _)| *counts.entry(it.node.engine).or_default() += 1);
-    let able = serving
-        .filter(|(it, info)| it.is_elastic() && info.capabilities.sends_to_itself == Some(true));
-    able.map(|(it, _)| it).filter(move |it| counts[&it.node.engine] == 1)
+/// A worker whose link has only broken has this long to be back, as one that is silent has to answer.
+const RETURN_TIME: Duration = Duration::from_millis(500);
+
+impl Router {
+    /// That worker's link has gone down, or is of no use.
+    pub(super) fn note_absence(&mut self, now: Duration, link: LinkId, was_refused: bool) {
+        if let Some(link) = self.links.get_mut(link.node).filter(|it| it.id == link) {
+            let is_sure = was_refused || link.is_silent || link.is_draining;
+            let from = if is_sure { now } else { now + RETURN_TIME };
+            link.node.is_lost_from = Some(link.node.is_lost_from.map_or(from, |it| it.min(from)));
+        }
+    }
+
+    /// At that time, for an answer that `engine` began, or else for a new one.
+    pub(super) fn last_worker(
+        &self,
+        at: Duration,
+        engine: Option<EngineDigest>,
+    ) -> Option<&Link<Worker>> {
+        let is_lost = |it: &Link<Worker>| {
+            it.is_draining || it.is_silent || it.node.is_lost_from.is_some_and(|from| from <= at)
+        };
+        let mut left = self
+            .links
+            .iter()
+            .filter(|it| !is_lost(it) && (engine.is_none() || it.node.engine == engine));
+        let last = left.next().filter(|it| it.is_answering() && left.next().is_none())?;
+        let is_able = last.is_elastic()
+            && last.node.info.as_ref()?.capabilities.sends_to_itself == Some(true);
+        let is_wanted =
+            engine.is_some() || (self.links_to_all && !is_outnumbered(last, &self.links));
+        (is_able && is_wanted).then_some(last)
+    }
 }
 
 /// Whether two workers with other weights are listed, though they may be away. New requests are then
-/// theirs, since this one may have been given its weights by mistake.
-pub(super) fn is_outnumbered(last: &Link<Worker>, links: &Links<Worker>) -> bool {
-    let listed = links.iter().filter(|it| it.node.is_listed).filter_map(|it| it.node.engine);
-    let mut seen = FxHashSet::default();
-    listed.filter(|&it| Some(it) != last.node.engine).any(|it| !seen.insert(it))
+/// theirs, since this one may have been given its weights by mistake. If it has never had a peer, even
+/// those count that this gateway has not met.
+fn is_outnumbered(last: &Link<Worker>, links: &Links<Worker>) -> bool {
+    let listed = links.iter().filter(|it| it.node.is_listed).map(|it| it.node.engine);
+    let (others, mut seen) = (listed.filter(|&it| it != last.node.engine), FxHashSet::default());
+    match last.node.unreached_nic {
+        Some(_) => others.count() >= 2,
+        None => others.flatten().any(|it| !seen.insert(it)),
+    }
 }
 
-impl<'a> Choice<'a> {
+impl Choice<'_> {
     /// For a demand that no two workers can serve.
-    pub(super) fn route_within_the_last(self) -> Result<Route, NoRoute> {
-        let mut no_route = NoRoute::NoWorkers;
-        for (choice, last) in self.with_each_last_worker() {
-            if self.demand.engine.is_none() && is_outnumbered(last, self.links) {
-                continue;
-            }
-            match choice.route_through(last.id.node) {
-                Ok(route) => return Ok(route),
-                // It is too large only until a second worker comes.
-                Err(NoRoute::TooLarge) => {}
-                Err(why) => no_route = no_route.max(why),
-            }
-        }
-        Err(no_route)
+    pub(super) fn route_within(self, last: LinkId) -> Result<Route, NoRoute> {
+        self.confined_to(last).route_through(last.node).map_err(|why| match why {
+            // It is too large only until a second worker comes.
+            NoRoute::TooLarge => NoRoute::NoWorkers,
+            why => why,
+        })
     }
 
     /// For a stream that must leave `source`, and has no decoding worker to go to.
-    pub(super) fn route_to_the_last(self, source: LinkId) -> Option<Route> {
-        let choices =
-            (self.demand.priority == Priority::Running).then(|| self.with_each_last_worker());
-        choices?
-            .filter(|(_, last)| last.id.node != source.node)
-            .find_map(|(it, _)| it.route_from(source))
+    pub(super) fn route_between(self, source: LinkId, last: LinkId) -> Option<Route> {
+        let must_move = self.demand.priority == Priority::Running && last.node != source.node;
+        must_move.then(|| self.confined_to(last).route_from(source))?
     }
 
-    fn with_each_last_worker(self) -> impl Iterator<Item = (Self, &'a Link<Worker>)> {
-        let all = last_of_their_weights(self.links);
-        all.map(move |it| {
-            (Self { last_worker: Some(it.id.node), is_last_resort: true, ..self }, it)
-        })
+    fn confined_to(self, last: LinkId) -> Self {
+        Self { last_worker: Some(last.node), is_last_resort: true, ..self }
     }
 }

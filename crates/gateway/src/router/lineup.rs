@@ -7,10 +7,9 @@ use std::time::Duration;
 use baton_cluster::topology::Neighbourhood;
 use baton_protocol::{Class, NodeId, PerClass, Role};
 
-use super::choice::WorkerLink;
 use super::roles::Census;
 use super::teams::Teams;
-use super::worker::Worker;
+use super::worker::{Worker, WorkerLink};
 use super::{Router, median, median_f32};
 use crate::links::Link;
 

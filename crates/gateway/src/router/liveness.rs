@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_protocol::{CHECK_IN_INTERVAL, Call, NodeId};
 
 use super::Router;
-use super::choice::WorkerLink;
+use super::worker::WorkerLink;
 
 /// With fewer, a gateway that had lost a link or two would believe that it was the only one left.
 const WORKERS_ASKED_PER_ZONE: usize = 3;

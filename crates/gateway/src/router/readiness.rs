@@ -15,10 +15,8 @@ use std::time::Duration;
 use baton_protocol::{Call, NodeId, Role};
 
 use super::Router;
-use super::choice::WorkerLink;
 use super::groups::GroupId;
-use super::last_worker::{is_outnumbered, last_of_their_weights};
-use super::worker::Worker;
+use super::worker::{Worker, WorkerLink};
 use crate::links::Link;
 
 /// A worker that has had no other to dial its NIC for this long dials it itself.
@@ -50,14 +48,12 @@ impl Router {
     pub(crate) fn is_ready(&self) -> bool {
         (self.has_met_everyone || self.has_tried_everyone())
             && (self.staffs().values().any(Staff::can_serve)
-                || self.working_alone().any(can_reach_own_nic))
+                || self.working_alone().is_some_and(can_reach_own_nic))
     }
 
-    /// The workers that do both stages of new requests, since no two can work together.
-    pub(super) fn working_alone(&self) -> impl Iterator<Item = &Link<Worker>> {
-        let has_a_pair = self.staffs().values().any(Staff::has_both_stages);
-        let last = (!has_a_pair).then(|| last_of_their_weights(&self.links));
-        last.into_iter().flatten().filter(|it| it.takes_work() && !is_outnumbered(it, &self.links))
+    /// The worker that does both stages of new requests, or is about to.
+    pub(super) fn working_alone(&self) -> Option<&Link<Worker>> {
+        self.last_worker(Duration::MAX, None).filter(|it| it.takes_work())
     }
 
     /// For an operator.
@@ -77,14 +73,14 @@ impl Router {
     /// Tells each worker for which the verdict has changed.
     pub(super) fn send_verdicts(&mut self) {
         let (staffs, mut changed) = (self.staffs(), Vec::new());
-        let alone = Vec::from_iter(self.working_alone().map(|it| it.id));
+        let alone = self.working_alone().map(|it| it.id);
         for link in self.links.iter_mut().filter(|link| link.takes_work()) {
             let Some(info) = &link.node.info else { continue };
             let own = &self.groups[link.node.group].pages;
             let others = staffs.keys().filter(|&&it| it != link.node.group);
             let others = others.map(|&it| format!("; others have {}", self.groups[it].pages));
             let verdict = match &link.node.unreached_nic {
-                _ if alone.contains(&link.id) && can_reach_own_nic(link) => Ok(()),
+                _ if alone == Some(link.id) && can_reach_own_nic(link) => Ok(()),
                 _ if !staffs[&link.node.group].has_both_stages() => Err(format!(
                     "no worker for the other stage has {own}{}",
                     String::from_iter(others)
@@ -132,7 +128,7 @@ impl Router {
         }
         let is_alone = !link.node.has_reached_own_nic
             && self.reviewed_at >= link.node.welcomed_at + OWN_DIAL_AFTER
-            && self.working_alone().any(|it| it.id == link.id);
+            && self.working_alone().is_some_and(|it| it.id == link.id);
         let senders = Vec::from_iter(self.links.iter().filter(|it| {
             let is_like = it.node.group == link.node.group;
             let may_send = it.can_do(Role::Prefill) || info.capabilities.is_elastic;

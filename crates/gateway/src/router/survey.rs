@@ -12,7 +12,7 @@ use baton_protocol::{EngineDigest, NodeId, Role};
 use rustc_hash::FxHashMap;
 
 use super::Router;
-use super::choice::WorkerLink;
+use super::worker::WorkerLink;
 
 /// An engine is wanted for this long after a stream last found no worker with it.
 const WANTED_FOR: Duration = Duration::from_secs(10);
