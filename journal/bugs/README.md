@@ -382,6 +382,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The last worker lost a stream that it had paused](the-last-worker-lost-a-stream-that-it-paused.md)
 - [An empty pool starved a long prompt](an-empty-pool-starved-a-long-prompt.md)
 - [A worker's own dial hides a firewall](a-workers-own-dial-hides-a-firewall.md)
+- [The last worker needed room for two copies](the-last-worker-needed-room-for-two-copies.md)
+- [Too many workers counted as the last](which-worker-is-the-last.md)
 - [Floods that no limit counted made every cancel late](floods-that-no-limit-counted.md)
 - [Late cancels that stay, and why](late-cancels-that-stay.md)
 - [A tenant's flood for one model got it refused by another](one-models-flood-refused-another.md)

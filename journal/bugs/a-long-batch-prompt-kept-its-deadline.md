@@ -13,12 +13,13 @@ In the simulator, a long batch stream that was computed again did the same.
 |---|---|
 | Refuse interactive requests, as before | One batch request is an outage for everybody else |
 | Refuse every batch prompt that could come to this | No long batch prompt would be served, even by an idle fleet |
-| Give the batch request `busy` once it cannot be in time | That comes long after P5's 2 s, and B1 says that it never fails |
-| **Let it be late** | Kept. It already may be with a real engine or large pages |
+| Let it be late | Built first. Its client then had neither a token nor an error in time, for as long as the others kept coming |
+| **Give it `busy` when its first token is due** | Kept. Its stream has not begun, its client expects `busy`, and its passes stay cached for the retry |
 
-**Fix.** A gateway lets a batch sequence of 32,768 tokens or more overrun while it makes progress, and says so in its order. It keeps its deadline until an interactive prompt would have under 0.5 s to spare beside it.
+**Fix.** A gateway lets a batch sequence of 32,768 tokens or more give way, and says so in its order. It keeps its deadline until an interactive prompt would have under 0.5 s to spare beside it.
 It then goes last, if it is over 1.3 s of work. A shorter one is little more than the queue that an interactive prompt can wait out.
+A new request is refused at its limit. An answer that has begun goes on for as long as it makes progress, so none is lost.
 
-**Cost.** Such a batch request's first token can come after P5's limit. The promise stands, so that is [a known issue](../../docs/known-issues.md#requests-that-hang-or-pause). The fix needs a new gateway and a new worker.
+**Cost.** That `busy` comes long after P5's 2 s, and a client that does not retry has no answer where it had a late one. The promise stands, so that is [a known issue](../../docs/known-issues.md#requests-that-hang-or-pause). The fix needs a new gateway and a new worker.
 
-**Tests.** `a_long_batch_prompt_gets_no_interactive_request_refused` and `nor_does_a_long_batch_stream_that_is_computed_again`. `a_long_batch_prompt_is_in_time_if_interactive_ones_leave_it_enough` passed before too.
+**Tests.** `a_long_batch_prompt_gets_no_interactive_request_refused`, `a_long_batch_prompt_that_gives_way_is_refused_in_time_and_keeps_its_passes` and `nor_does_a_long_batch_stream_that_is_computed_again`. `a_long_batch_prompt_is_in_time_if_interactive_ones_leave_it_enough` passed before too.

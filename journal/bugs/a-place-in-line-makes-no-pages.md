@@ -2,6 +2,10 @@
 
 **Found by** the outside check's scenario `full-pools`, the simulator, and a review of what this journal had admitted.
 
+**How it showed.** In full pools, requests got `busy` and streams paused, in the three ways below.
+
+**The cause.** A refused request holds nothing, and room that comes free goes to whoever asks next. Pages are not set aside for answers, and a prompt cannot be preempted.
+
 The review proposed one rule for three bugs in full pools: give a refused request a place in line, and keep freed room for it. We worked through their tests, and did not build it. In none does room come free within the 2 s that a request may wait.
 
 | Bug | Why a line does not help | Now |
@@ -12,7 +16,8 @@ The review proposed one rule for three bugs in full pools: give a refused reques
 
 **The first.** Room was kept only for a tenant that had asked within a second. So one that asked every few seconds was refused again and again.
 A prompt with 100,000 tokens to compute now leaves room for any that has asked within 9 s, which is inside F3's 10.
-It costs this: a prompt that needs nearly all of a pool is refused there for as long as another tenant asks that often. The test is `very_long_prompts_leave_room_for_a_tenant_that_asks_every_few_seconds`.
+
+**The cost.** A prompt that needs nearly all of a pool has only [a turn every 30 s](an-empty-pool-starved-a-long-prompt.md) there, while another tenant asks that often. The test is `very_long_prompts_leave_room_for_a_tenant_that_asks_every_few_seconds`.
 
 **Tried for the third.** Pages were set aside for each stream to grow into, as they are with vLLM. Four simulated pools of 500 pages had 1,019 requests at three rates, with answers of up to 420 tokens.
 

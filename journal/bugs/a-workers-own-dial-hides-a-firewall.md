@@ -6,6 +6,12 @@
 
 **The cause.** A worker that is alone for 5 s dials its own NIC, and then counts as reached for life.
 
-**It is open.** No fix has been tried. Leaving out the dial is not enough, since a request that it serves alone reaches its NIC too. The NIC must tell its own sender from another, and gateways must be told which has reached it. That changes a message.
+A request that it served alone did the same, so leaving out the dial would not have been enough.
 
-**The test.** `a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come` is expected to fail.
+**The fix.** A sender names its pool in a connection's terms, so a NIC can tell its own worker's from another. A worker that has reached only itself goes on saying that it is unreached, with a new field.
+That is enough while it works alone. A second worker is asked to dial it as soon as it has said its welcome.
+
+**The cost.** When the second worker comes, `/health` fails for the moment that its dial takes. A greeting over TCP has one more round trip.
+A sender of 0e5492c2 greets without terms, so a connection that ends before them counts as another's. A worker's own can do that, if its first transfer is cancelled within that round trip.
+
+**The tests.** `a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come` and `a_nic_tells_its_own_workers_sender_from_another`. No test has a worker dial itself over RDMA.

@@ -10,6 +10,18 @@
 
 **The cost.** The tenant with the turns is refused while the other's prompt has the pool.
 
-**Still open.** A prompt that almost fills the only pool still starves beside a trickle of shorter ones. Admitting it would shut those out until its first token, since a prompt cannot be preempted.
+**It was not enough.** A prompt that almost filled the only pool still starved beside a trickle of shorter ones. Where the two do not fit together one must lose, since a prompt cannot be preempted.
 
-**The test.** `an_empty_pool_is_not_kept_from_one_long_prompt_for_another`. `a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones` is expected to fail.
+| Option | |
+|---|---|
+| Keep room for only a second, as 0e5492c2 did | A flood of long prompts shuts out a tenant that asks every few seconds |
+| Keep it for 9 s | One short request every 9 s keeps a long prompt out of an idle pool for ever |
+| Lend the long prompt's blank pages | At decode they are under a ticket, and cannot be lent |
+| **Keep it for 9 s, but not from one prompt in 30 s** | Kept. The turn is the pool's, so more tenants with long prompts get no more of them |
+
+The 9 s also left a sixteenth of the pool as slack, which kept out prompts that would have fitted. They now leave just what the other tenant last asked for.
+
+**What that costs.** A turn keeps the pool for about 5 s with the longest default prompt, and a request waits up to 2 s. So a modest tenant can be refused for a tenth of the time, under a flood of prompts that fill the only pool.
+A second such prompt waits up to 30 s. One that is over its share still has no turn beside a tenant that asks every second, as in 0e5492c2.
+
+**The tests.** `an_empty_pool_is_not_kept_from_one_long_prompt_for_another`, `nor_for_a_shorter_one_that_would_fit_beside_it` and `a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones`.

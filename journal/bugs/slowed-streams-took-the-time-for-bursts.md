@@ -26,5 +26,7 @@ With seeds 6104 to 6106 the last row had 11, 11 and 4 refused. We did not trace 
 **Cost.** Beside bursty traffic that is near a fleet's limit, batch work gets about a tenth of what it did.
 
 **Still open.** A batch prompt of under 1.3 s keeps its deadline, and a pass is not interrupted. With fixed roles, the same trace had 13 refusals alone and 30 beside batch work.
+And the first burst after a calm finds the streams already slowed: in `batch_streams_get_none_of_a_burst_of_prompts_refused`, which is expected to fail, 11 requests are refused beside batch work and none without.
+Only keeping batch streams out of interactive steps at all times would end that, and they would then get nothing from a worker that has one interactive stream.
 
 **Test.** `batch_streams_slow_no_others_for_a_while_after_prompts_have_queued_on_their_worker`.

@@ -6,7 +6,7 @@
 
 **The cause.** The last worker needs room for a sequence twice. That was checked for the prompt, so a stream could grow too long to be computed again.
 
-**The fix.** A new request must fit twice with its whole answer.
+**The fix.** A new request must fit with its whole answer. [Since then](the-last-worker-needed-room-for-two-copies.md), only its last page need do so twice.
 
 **The cost.** One that does not gets `unavailable` at its start, even if it would have ended early or never been paused.
 

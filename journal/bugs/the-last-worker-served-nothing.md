@@ -7,7 +7,7 @@
 **The cause.** An attempt's two ends were never the same worker.
 
 **The fix.** If no two workers can serve a request, [the last with its weights](../../crates/gateway/src/router/last_worker.rs) is both ends. Its pages go from its sender to its own NIC, under a ticket.
-Handing them over within the pool would need half the room, but would be a second way for pages to reach a stream, with its own cancels and checks, and would seldom run.
+At first they all did, so the pool had to hold a request twice. [Now only the last page does](the-last-worker-needed-room-for-two-copies.md).
 
 Four things had relied on two ends.
 
@@ -16,13 +16,11 @@ Four things had relied on two ends.
 - A worker knows an arrival by its attempt, so a prefix from host memory would be taken for the stream's pages. Such a prompt now loads none. A worker of 0e5492c2 does not do that, so only one that says `sends_to_itself` is used so.
 - Only a worker that was started as decode could be given a log, or a draining worker's streams.
 
-**The cost.** The pool must hold a request twice, or that request gets `unavailable` as before. What is only in host memory is computed again.
-A worker that has been alone for 5 s dials its own NIC, and then counts as reached. That shows less than another's dial: a wrong `--nic-advertise` that works from its own machine passes.
+**The cost.** What is only in host memory is computed again.
+A worker that has been alone for 5 s dials its own NIC, which is enough [until a second comes](a-workers-own-dial-hides-a-firewall.md).
 
 **The tests.** `the_last_worker_goes_on_with_every_stream_and_serves_new_requests` and `the_last_worker_fences_the_pages_that_it_sends_itself` in the simulator, and
 `with_elastic_roles_the_other_workers_stand_in_for_a_stage_that_is_lost` on real processes.
 
 Two checks demanded the old behaviour. `with_no_decode_node_a_gateway_is_unhealthy_and_says_unavailable` now has fixed roles.
-The simulator's `stages.rs` allows one machine for both stages only if, by the messages on the wire, its gateway hears no other with those weights.
-
-**Still open.** A request that the pool holds only once needs that second way for pages, which is no small change. `the_last_worker_serves_a_request_that_its_pool_holds_only_once` is expected to fail.
+The simulator's `stages.rs` allows one machine for both stages only if it is [the last](which-worker-is-the-last.md), by the messages on the wire.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_lab::check::promised_first_token;
-use baton_lab::record::{Fate, Record};
+use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
 use baton_lab::score::is_good;
 use baton_lab::traffic::{Class, Tenant};
 
@@ -45,24 +45,18 @@ fn beside_chats(scenario: Scenario, every_ms: usize, from_ms: u64) -> Records {
     let records = scenario.sending(MODEST, ask(20_000, 2), chats).until(from_ms + 40_000);
     let harmed = records.of(MODEST).filter(|it| is_good(it) != Some(true)).count();
     assert_eq!(harmed, 0, "interactive requests were refused or late");
-    assert_eq!(records.of(HOG).last().unwrap().fate(), Fate::Complete);
+    assert_eq!(records.0[0].fate(), Fate::Complete);
     records
 }
 
 fn is_in_time(record: &Record) -> bool {
     let limit = record.due + promised_first_token(record.prompt_tokens);
-    record.first_token().unwrap_or(record.connections[0].ended) <= limit
+    record.first_token().unwrap_or(Duration::MAX) <= limit
 }
 
-/// Both together need more time than the worker has. The batch client tries again once the others have gone.
 #[test]
-fn a_long_batch_prompt_gets_no_interactive_request_refused_and_is_itself_refused_in_time() {
-    let batch = Ask { class: Class::Batch, shared: 250_000, ..ask(0, 2) };
-    let records = beside_chats(fleet(100_000).sending(HOG, batch, [500, 30_000]), 200, 1000);
-    let [first, retry] = Vec::from_iter(records.of(HOG))[..] else { unreachable!() };
-    assert!(is_in_time(first), "it had neither a token nor an error in time");
-    assert_eq!(first.fate(), Fate::Busy);
-    assert!(retry.first_token().unwrap() < retry.due + Duration::from_secs(4), "it began afresh");
+fn a_long_batch_prompt_gets_no_interactive_request_refused() {
+    beside_chats(with_a_long_batch_prompt(2), 200, 1000);
 }
 
 #[test]
@@ -71,6 +65,16 @@ fn nor_does_a_long_batch_stream_that_is_computed_again() {
         .with(8000..8100, Harm::Kill(super::PREFILL))
         .with(9000..9100, Harm::Kill(DECODE));
     beside_chats(lost, 180, 10_000);
+}
+
+/// Both together need more time than the worker has. The client tries again after `busy`.
+#[test]
+fn a_long_batch_prompt_that_gives_way_is_refused_in_time_and_keeps_its_passes() {
+    let record = &beside_chats(with_a_long_batch_prompt(2), 200, 1000).0[0];
+    let first = &record.connections[0];
+    assert_eq!(first.outcome, Outcome::Error(ErrorCode::Busy));
+    assert!(first.ended <= record.due + promised_first_token(record.prompt_tokens));
+    assert!(record.cached_tokens > 100_000, "its retry began afresh");
 }
 
 #[test]
@@ -112,7 +116,36 @@ fn one_long_prompt_gets_none_of_its_tenants_short_ones_refused() {
 }
 
 mod known_issues {
+    use baton_lab::check::BUSY_LIMIT;
+
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "its refusal was late")]
+    fn a_long_batch_prompt_that_gives_way_is_refused_within_two_seconds() {
+        let first = &beside_chats(with_a_long_batch_prompt(2), 200, 1000).0[0].connections[0];
+        assert!(first.tokens > 0 || first.ended <= first.sent + BUSY_LIMIT, "its refusal was late");
+    }
+
+    /// Full steps have slowed the chats, so more of them are running when the burst comes.
+    #[test]
+    #[should_panic(expected = "interactive requests were refused")]
+    fn batch_streams_get_none_of_a_burst_of_prompts_refused() {
+        let refused = |batch_until_ms| {
+            let mut scenario = fleet(100_000)
+                .sending(
+                    HOG,
+                    Ask { class: Class::Batch, ..ask(20, 300) },
+                    every(10, 500..batch_until_ms),
+                )
+                .sending(MODEST, ask(20, 200), every(20, 500..14_000))
+                .sending(MODEST, ask(8000, 1), every(27, 10_000..14_000));
+            (scenario.setup.decode, scenario.setup.is_elastic) = (2, true);
+            scenario.until(17_000).of(MODEST).filter(|it| it.fate() == Fate::Busy).count()
+        };
+        assert_eq!(refused(0), 0, "the control");
+        assert_eq!(refused(14_000), 0, "interactive requests were refused");
+    }
 
     /// The interactive prompts need nearly all of the worker, and the batch one keeps its deadline.
     #[test]
@@ -127,28 +160,6 @@ mod known_issues {
         };
         assert_eq!(served(None), 100, "the control");
         assert_eq!(served(Some(1000)), 100, "an interactive request was refused");
-    }
-
-    #[test]
-    fn scan() {
-        for chats_ms in [14, 17, 25] {
-            for every_ms in [30, 33, 36, 39, 42, 45] {
-                let served = |batch_until_ms| {
-                    let mut scenario = fleet(100_000)
-                        .sending(
-                            HOG,
-                            Ask { class: Class::Batch, ..ask(20, 300) },
-                            every(20, 500..batch_until_ms),
-                        )
-                        .sending(MODEST, ask(20, 100), every(chats_ms, 500..14_000))
-                        .sending(MODEST, ask(8000, 1), every(every_ms, 9000..13_000));
-                    scenario.setup.is_elastic = true;
-                    scenario.until(16_000).of(MODEST).filter(|it| it.fate() == Fate::Busy).count()
-                };
-                println!("SCAN {chats_ms} {every_ms}: {} {}", served(0), served(14_000));
-            }
-        }
-        panic!();
     }
 
     /// That prompt needs two thirds of the time until it would be failed.
