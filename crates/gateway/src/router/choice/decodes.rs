@@ -6,10 +6,10 @@ use std::time::Duration;
 use baton_protocol::{BLOCK_TOKENS, Priority, Role};
 use smallvec::{SmallVec, smallvec};
 
-use super::choice::{Candidate, Choice};
-use super::worker::{Penalty, Worker, WorkerLink};
-use super::{Demand, NoRoute};
+use super::{Candidate, Choice};
 use crate::links::Link;
+use crate::router::worker::{Penalty, Worker, WorkerLink};
+use crate::router::{Demand, NoRoute};
 
 /// A zone or a group has no room once all of its decoding workers are this full. A zone's pages then go to those of
 /// other zones that are under the second share, so none cross in a fleet that is full everywhere.

@@ -1,13 +1,15 @@
-//! Which workers to ask: it prices each source, with [its best decode](super::decode_choice). They have the last
+//! Which workers to ask: it prices each source, with [its best decode](decodes). They have the last
 //! word, so a wrong guess costs only a round trip.
+
+mod decodes;
 
 use std::time::Duration;
 
 use baton_protocol::{Class, NodeId, Priority, Role, WorkerInfo};
 use smallvec::SmallVec;
 
+use self::decodes::FULL_FROM_SHARE;
 use super::connections::Connections;
-use super::decode_choice::FULL_FROM_SHARE;
 use super::groups::Groups;
 use super::roles::LENDING_COST;
 use super::teams::Teams;
@@ -46,7 +48,7 @@ pub(super) struct Choice<'a> {
     pub(super) last_worker: Option<NodeId>,
 }
 
-pub(super) type Candidate<'a> = (&'a Link<Worker>, &'a WorkerInfo);
+type Candidate<'a> = (&'a Link<Worker>, &'a WorkerInfo);
 
 /// The lowest is the best: penalties, the time until the pages exist, and transfers under way.
 type Cost = (u8, Duration, u32);
@@ -80,7 +82,7 @@ impl<'a> Choice<'a> {
         self.price(source, None, Duration::ZERO).map(|(_, route)| route)
     }
 
-    pub(super) fn able_to(self, stage: Role) -> impl Iterator<Item = Candidate<'a>> {
+    fn able_to(self, stage: Role) -> impl Iterator<Item = Candidate<'a>> {
         let able = self.links.iter().filter(move |it| it.can_do(stage));
         able.filter_map(move |it| self.usable(it.id.node))
     }
@@ -96,7 +98,7 @@ impl<'a> Choice<'a> {
 
     /// If the stream must be prefilled again, that takes a second worker with room for all of it. So a
     /// source must have that room too.
-    pub(super) fn could_hold(self, (_, info): Candidate<'a>) -> bool {
+    fn could_hold(self, (_, info): Candidate<'a>) -> bool {
         info.request_tokens_max() >= self.demand.tokens_max as u64
     }
 
@@ -275,23 +277,23 @@ impl<'a> Choice<'a> {
         Ok(((penalty, time, source.node.transfers_for(self.class())), route))
     }
 
-    pub(super) fn class(self) -> Class {
+    fn class(self) -> Class {
         self.demand.account.class
     }
 
-    pub(super) fn candidate(self, node: NodeId) -> Option<Candidate<'a>> {
+    fn candidate(self, node: NodeId) -> Option<Candidate<'a>> {
         self.usable(node).filter(|(link, _)| link.node.is_neighbour)
     }
 
     /// The workers that are said to have the prefix.
-    pub(super) fn holders(self) -> impl Iterator<Item = NodeId> {
+    fn holders(self) -> impl Iterator<Item = NodeId> {
         let distinct =
             |[first, second]: [NodeId; 2]| [Some(first), (second != first).then_some(second)];
         self.demand.location.into_iter().flat_map(move |it| distinct(it.holders)).flatten()
     }
 
     /// One that is no neighbour may be a source, but as a rule gets no stream.
-    pub(super) fn usable(self, node: NodeId) -> Option<Candidate<'a>> {
+    fn usable(self, node: NodeId) -> Option<Candidate<'a>> {
         let link = self.links.get(node).filter(|link| link.is_answering() && !link.is_draining)?;
         let is_fit = self.is_last_resort || !link.node.is_corrupting(self.now);
         let is_wanted =
@@ -321,7 +323,7 @@ impl<'a> Choice<'a> {
         if self.demand.affinity.leads_to_cache() { worth } else { Duration::ZERO }
     }
 
-    pub(super) fn penalty(self, link: &Link<Worker>) -> Penalty {
+    fn penalty(self, link: &Link<Worker>) -> Penalty {
         let avoid = self.demand.avoid;
         let has_failed_here = avoid.is_some_and(|it| [it.source, it.decode].contains(&link.id));
         let penalty = link.node.penalty(self.now, self.class(), avoid.is_some(), has_failed_here);
