@@ -3,7 +3,7 @@
 //! h2 does not say when it sends one, so this follows the heads of the frames on their way out.
 
 use std::collections::HashMap;
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -62,25 +62,7 @@ impl Drop for Queued {
     }
 }
 
-impl<W: Unpin> Watched<W> {
-    fn write(
-        &mut self,
-        offered: &[IoSlice<'_>],
-        write: impl FnOnce(Pin<&mut W>) -> Poll<io::Result<usize>>,
-    ) -> Poll<io::Result<usize>> {
-        let mut start = 0;
-        for bytes in offered {
-            let new = bytes.get(self.followed_bytes - start..).unwrap_or_default();
-            self.follow(new);
-            self.followed_bytes += new.len();
-            start += bytes.len();
-        }
-        let written = ready!(write(Pin::new(&mut self.writer)))?;
-        self.followed_bytes -= written;
-        self.socket.act_on_missed(&mut self.leaving);
-        Poll::Ready(Ok(written))
-    }
-
+impl<W> Watched<W> {
     fn follow(&mut self, mut bytes: &[u8]) {
         while let Some(rest @ [_, ..]) = bytes.get(self.skipped_bytes..) {
             let (part, rest) = rest.split_at(rest.len().min(HEAD_BYTES - self.head.len()));
@@ -106,19 +88,14 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Watched<W> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.get_mut().write(&[IoSlice::new(bytes)], |writer| writer.poll_write(context, bytes))
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.get_mut().write(slices, |writer| writer.poll_write_vectored(context, slices))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.writer.is_write_vectored()
+        let this = self.get_mut();
+        let new = bytes.get(this.followed_bytes..).unwrap_or_default();
+        this.follow(new);
+        this.followed_bytes += new.len();
+        let written = ready!(Pin::new(&mut this.writer).poll_write(context, bytes))?;
+        this.followed_bytes -= written;
+        this.socket.act_on_missed(&mut this.leaving);
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

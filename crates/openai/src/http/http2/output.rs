@@ -1,6 +1,6 @@
 //! Counts what h2 writes, and can put padding before its next frame.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -61,11 +61,11 @@ impl Output {
     }
 }
 
-impl<W: AsyncWrite + Unpin> Padded<W> {
-    fn write(
-        &mut self,
+impl<W: AsyncWrite + Unpin> AsyncWrite for Padded<W> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-        write: impl FnOnce(Pin<&mut W>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+        bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let pads = self.output.is_flushed() && self.output.0.wants_padding.load(Relaxed);
         while pads && self.padding_bytes_left > 0 {
@@ -77,31 +77,9 @@ impl<W: AsyncWrite + Unpin> Padded<W> {
             }
         }
         self.output.0.is_flushed.store(false, Relaxed);
-        let written = ready!(write(Pin::new(&mut self.writer), context))?;
+        let written = ready!(Pin::new(&mut self.writer).poll_write(context, bytes))?;
         self.output.0.bytes.fetch_add(written, Relaxed);
         Poll::Ready(Ok(written))
-    }
-}
-
-impl<W: AsyncWrite + Unpin> AsyncWrite for Padded<W> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.get_mut().write(context, |writer, context| writer.poll_write(context, bytes))
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        self.get_mut().write(context, |writer, context| writer.poll_write_vectored(context, slices))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.writer.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
