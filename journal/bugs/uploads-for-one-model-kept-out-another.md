@@ -7,6 +7,7 @@
 **The cause.** A body counted under its model only once it was whole. Until then all of a tenant's bodies shared one account, which every new request needs.
 
 **The fix.** It moves to its model's account as soon as its first chunk names that ([`by_model.rs`](../../crates/openai/src/routes/by_model.rs)).
+That alone failed one run in four: uploads that were refused kept their connections in the shared account while they waited to be told. They now give that up at once.
 
 **The test.** `a_tenants_uploads_for_one_model_leave_it_room_for_another` was an expected failure.
 

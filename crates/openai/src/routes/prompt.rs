@@ -66,6 +66,8 @@ impl Api {
                 None => {
                     let read = self.read_body(head, body, connection).await;
                     head.read_at = Instant::now();
+                    // Refusals that wait their turn would fill the account that every new request needs.
+                    head.serving.take_if(|_| read.as_ref().is_err_and(|it| it.code == Code::Busy));
                     read
                 }
             };
