@@ -353,7 +353,9 @@ impl Body {
 
     /// The call's last tag has been read.
     fn check_call(&mut self, has_start: bool, pieces: &mut Pieces) -> Result<(), Error> {
-        self.call.check(&self.tools, self.has_grammar, &mut self.budget)?;
+        // Only the start of a section sets the engine's grammar off.
+        let had_grammar = self.has_grammar && (has_start || self.format().section.is_none());
+        self.call.check(&self.tools, had_grammar, &mut self.budget)?;
         self.is_call_due = true;
         match (&self.format().section, &self.format().tags) {
             (Some(_), _) => self.state = State::Section { has_start },

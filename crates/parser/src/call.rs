@@ -66,11 +66,7 @@ impl Call {
         let mut verdict = Ok(());
         if namesakes.iter().all(|it| it.is_strict) {
             for tool in namesakes {
-                // Between tags, a pattern's grammar can take the next argument for more of its string.
-                let checks_formats =
-                    !had_grammar || (tools.format.tags.is_some() && tool.may_have_a_pattern());
-                verdict =
-                    schema::check_call(tool.schema()?, text, had_grammar, checks_formats, budget);
+                verdict = schema::check_call(tool.schema()?, text, had_grammar, budget);
                 if verdict.is_ok() {
                     break;
                 }

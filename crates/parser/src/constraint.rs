@@ -16,6 +16,8 @@ pub enum Constraint {
     /// It must match all of the content.
     Regex(Arc<str>),
     Choice(Arc<[String]>),
+    /// A `grammar` or a structural tag, which only the engine can read.
+    Grammar,
 }
 
 impl Constraint {
@@ -23,26 +25,33 @@ impl Constraint {
         match self {
             Self::Schema(text) | Self::Regex(text) => text.len(),
             Self::Choice(texts) => texts.iter().map(|it| size_of::<String>() + it.len()).sum(),
+            Self::Grammar => 0,
         }
     }
 
-    /// What is too large or too costly to check here is left to the grammar.
-    pub(crate) fn check(&self, content: &str) -> Result<(), Error> {
+    /// What cannot be checked here is left to the engine, if that has held the content from its start to its end.
+    pub(crate) fn check(&self, content: &str, was_held: bool) -> Result<(), Error> {
+        let unchecked = || match was_held {
+            true => Ok(()),
+            false => Err(Error::new("its content cannot be checked against its constraint")),
+        };
         let (schema, value) = match self {
             Self::Schema(_) if !json::is_valid(content) => {
                 return Err(Error::new("its content is not whole JSON"));
             }
             Self::Schema(schema) => match (schema.parse::<Value>(), content.parse()) {
                 (Ok(schema), Ok(value)) => (schema, value),
-                _ => return Ok(()),
+                _ => return unchecked(),
             },
             Self::Regex(regex) => (json!({"pattern": format!("^(?:{regex})$")}), content.into()),
             Self::Choice(texts) => (json!({"enum": **texts}), content.into()),
+            Self::Grammar => return unchecked(),
         };
         let mut budget = Budget::new();
         budget.earn(content.len());
-        match schema::check(&schema, &value, &mut budget) {
-            Ok(()) | Err(Failure::TooCostly) => Ok(()),
+        match schema::check(&schema, &value, was_held, &mut budget) {
+            Ok(()) => Ok(()),
+            Err(Failure::TooCostly) => unchecked(),
             Err(why) => Err(Error::new(format!("its content {why}"))),
         }
     }

@@ -105,9 +105,10 @@ impl Setup {
     }
 
     fn leeway(&self) -> Leeway {
+        let is_checked = self.constraint.as_ref().is_some_and(|it| *it != Constraint::Grammar);
         match &self.tools {
             _ if !self.has_grammar => Leeway::Anything,
-            Some(tools) if tools.choice != Choice::Auto || self.constraint.is_some() => {
+            Some(tools) if tools.choice != Choice::Auto || is_checked => {
                 Leeway::OfferedCallsAndContent
             }
             Some(tools) if tools.has_a_strict_one() => Leeway::OfferedCalls,
@@ -194,16 +195,20 @@ impl Parser {
         self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
         let has_call = self.body.as_ref().is_some_and(Body::has_call);
         let is_unfinished = self.has_grammar && matches!(self.phase, Phase::Reasoning);
+        let has_begun = self.body.as_ref().is_none_or(|it| it.has_grammar);
         match (&self.constraint, end) {
-            (_, End::Stop) | (None, End::StopString(_)) if is_unfinished => {
+            (_, End::Length) => Ok(()),
+            (_, End::Stop) | (None, _) if is_unfinished => {
                 Err(Error::new("it ends in its reasoning"))
             }
+            // If that grammar never began, the body has judged what came in its place.
+            (None, _) | (Some((Constraint::Grammar, _)), End::Stop) => Ok(()),
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
-            (Some((constraint, content)), End::Stop) => constraint.check(content),
+            (Some((constraint, content)), End::Stop) => constraint.check(content, has_begun),
+            // The engine knows nothing of `stop`. But it has held JSON that is whole.
             (Some((constraint, content)), End::StopString(_)) => constraint
-                .check(content)
+                .check(content, has_begun && matches!(constraint, Constraint::Schema(_)))
                 .map_err(|why| Error::new(format!("`stop` has ended it, and {why}"))),
-            _ => Ok(()),
         }
     }
 

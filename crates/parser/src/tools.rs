@@ -35,21 +35,16 @@ pub struct Tool {
     pub(crate) is_strict: bool,
     /// Few of a request's tools are called, so each is read only then.
     schema: OnceLock<Option<Value>>,
-    may_have_a_pattern: OnceLock<bool>,
 }
 
 impl Tool {
     pub fn new(parameters: Option<Box<RawValue>>, is_strict: bool) -> Self {
-        Self { parameters, is_strict, schema: OnceLock::new(), may_have_a_pattern: OnceLock::new() }
+        Self { parameters, is_strict, schema: OnceLock::new() }
     }
 
     pub(crate) fn schema(&self) -> Result<&Value, Error> {
         let read = || serde_json::from_str(self.text()).ok();
         self.schema.get_or_init(read).as_ref().ok_or(Error::new("a tool's schema cannot be read"))
-    }
-
-    pub(crate) fn may_have_a_pattern(&self) -> bool {
-        *self.may_have_a_pattern.get_or_init(|| self.text().contains(r#""pattern""#))
     }
 
     fn text(&self) -> &str {
@@ -80,6 +75,10 @@ impl Tools {
             Err(Error::new("a call has no tool's name"))
         } else if matches!(&self.choice, Choice::Named(chosen) if chosen != name) {
             Err(Error::new(format!("it calls `{name:.64}`, and `tool_choice` names another tool")))
+        } else if self.choice == Choice::Required && self.named(name).is_empty() {
+            Err(Error::new(format!(
+                "it calls `{name:.64}`, and `tool_choice` demands a listed tool"
+            )))
         } else if calls_before > 0 && !self.allows_parallel_calls {
             Err(Error::new("it has several calls, and `parallel_tool_calls` is false"))
         } else {

@@ -143,11 +143,13 @@ impl Parsers {
         };
 
         // vLLM allows calls beside such a grammar only if it has put both in a structural tag.
+        let is_for_content = matches!(demands.grammar, Some(Grammar::Content(_)));
         let constraint = match demands.grammar {
             Some(Grammar::Content(constraint)) => Some(constraint),
-            _ => None,
+            Some(Grammar::Markup) => Some(Constraint::Grammar),
+            None => None,
         };
-        let is_exclusive = constraint.is_some() && !is_forced;
+        let is_exclusive = is_for_content && !is_forced;
         let has_content = !demands.continued.is_empty()
             && !REASONING_FORMATS.iter().any(|it| demands.continued.ends_with(it.end));
         let is_json = is_exclusive && matches!(constraint, Some(Constraint::Schema(_)));

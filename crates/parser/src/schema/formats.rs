@@ -1,4 +1,4 @@
-//! The values of `format` that a strict tool may have, for a call that no grammar has held to them.
+//! The values of `format` that a schema may have.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 

@@ -43,7 +43,6 @@ struct Walk<'a> {
     regexes: BTreeMap<&'a str, Option<Regex>>,
     /// The value was written under the schema's grammar, which has seen to what cannot be checked here.
     had_grammar: bool,
-    checks_formats: bool,
 }
 
 impl Budget {
@@ -64,14 +63,7 @@ impl Budget {
 
 impl<'a> Walk<'a> {
     fn new(root: &'a Value, budget: &'a mut Budget) -> Self {
-        Self {
-            root,
-            budget,
-            depth: 0,
-            regexes: BTreeMap::new(),
-            had_grammar: true,
-            checks_formats: false,
-        }
+        Self { root, budget, depth: 0, regexes: BTreeMap::new(), had_grammar: true }
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), TooCostly> {

@@ -1,6 +1,6 @@
 //! Checks a value against its schema, as JSON Schema 2020-12 has it.
 //!
-//! `format`, and a `pattern` that cannot be read, are left to the grammar that held the value, if one did.
+//! A `pattern` that cannot be read is left to the grammar that held the value, if one did.
 //! `unevaluatedItems` looks only at the keywords beside it.
 
 use std::cmp::Ordering;
@@ -18,8 +18,13 @@ pub(crate) enum Failure {
     TooCostly,
 }
 
-pub(crate) fn check(schema: &Value, value: &Value, budget: &mut Budget) -> Result<(), Failure> {
-    Walk::new(schema, budget).validate(schema, value)
+pub(crate) fn check(
+    schema: &Value,
+    value: &Value,
+    had_grammar: bool,
+    budget: &mut Budget,
+) -> Result<(), Failure> {
+    Walk { had_grammar, ..Walk::new(schema, budget) }.validate(schema, value)
 }
 
 /// An error ends the sentence "the call ...".
@@ -27,13 +32,11 @@ pub(crate) fn check_call(
     schema: &Value,
     arguments: &str,
     had_grammar: bool,
-    checks_formats: bool,
     budget: &mut Budget,
 ) -> Result<(), String> {
     let value =
         serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
-    let mut walk = Walk { had_grammar, checks_formats, ..Walk::new(schema, budget) };
-    walk.validate(schema, &value).map_err(|it| it.to_string())
+    check(schema, &value, had_grammar, budget).map_err(|it| it.to_string())
 }
 
 impl fmt::Display for Failure {
@@ -42,9 +45,8 @@ impl fmt::Display for Failure {
             Self::Broken { keyword, path } => {
                 write!(formatter, "breaks `{keyword}` at `${path:.200}`")
             }
-            Self::NeedsGrammar => formatter.write_str(
-                "came before the reasoning ended, so no grammar kept it to its `pattern`",
-            ),
+            Self::NeedsGrammar => formatter
+                .write_str("has a `pattern` that only a grammar can check, and none held it"),
             Self::TooCostly => formatter.write_str("is too costly to check against its schema"),
         }
     }
@@ -148,7 +150,7 @@ impl<'a> Walk<'a> {
                 let verdict = self.search(rule.as_str().unwrap_or_default(), text)?;
                 verdict.or(self.had_grammar.then_some(true)).ok_or(Failure::NeedsGrammar)?
             }
-            ("format", Value::String(text)) if self.checks_formats => {
+            ("format", Value::String(text)) => {
                 self.has_format(rule.as_str().unwrap_or_default(), text)?
             }
             ("minItems" | "maxItems", Value::Array(values)) => is_within(values.len()),

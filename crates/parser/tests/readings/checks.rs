@@ -137,21 +137,74 @@ fn a_call_takes_the_place_of_constrained_content_and_excuses_none() {
 }
 
 #[test]
-fn a_strict_call_that_no_grammar_held_is_not_trusted_to_keep_its_format() {
+fn a_strict_call_is_not_trusted_to_keep_its_format() {
     let tools = tools("hermes", json!({"properties": {"x": {"format": "date"}}}), true);
     let setup = reasoning(BeginsIn::Reasoning, Setup { tools: Some(tools), ..Setup::default() });
-    let call = hermes(r#"{"x": "today"}"#);
-    assert!(read(setup.clone(), &format!("Hm{call}")).ends_with('!'));
-    assert!(read(setup, &format!("Hm</think>{call}")).ends_with(']'));
+    for (value, end) in [("today", '!'), ("2024-02-29", ']')] {
+        let call = hermes(&json!({"x": value}).to_string());
+        assert!(read(setup.clone(), &format!("Hm{call}")).ends_with(end));
+        assert!(read(setup.clone(), &format!("Hm</think>{call}")).ends_with(end));
+    }
 }
 
-/// Its pattern's grammar can take the tags of the next argument for more of the string.
 #[test]
 fn a_format_beside_a_pattern_is_checked_between_tags() {
     let schema = json!({"properties": {"p": {"pattern": "a"}, "x": {"format": "date"}}});
     let setup = Setup { tools: Some(tools(QWEN, schema, true)), ..Setup::default() };
     assert!(read(setup.clone(), &qwen("today")).ends_with('!'));
     assert!(read(setup, &qwen("2024-02-29")).ends_with(']'));
+}
+
+#[test]
+fn thousands_of_values_with_a_format_are_not_too_costly_to_check() {
+    for (format, value) in [
+        ("date", "2024-02-29"),
+        ("date-time", "2024-02-29T01:02:03.456+01:00"),
+        ("duration", "P1D"),
+        ("email", "a.b@c.example"),
+        ("hostname", "a"),
+        ("uuid", "123e4567-e89b-12d3-a456-426614174000"),
+        ("uri", "https://user@a.example/b%20c/d/e?f=g#h"),
+        ("uri-reference", "a"),
+        ("uri-template", "/a/{b}{?c,d*}"),
+    ] {
+        let schema = json!({"items": {"type": "string", "format": format}});
+        assert_eq!(objection(&schema, &json!(vec![value; 5000]), json!({})), "", "{format}");
+    }
+}
+
+#[test]
+fn a_call_that_left_out_the_start_of_its_section_had_no_grammar() {
+    let schema = json!({"properties": {"x": {"pattern": "(?=a)a"}}});
+    let setup = Setup { tools: Some(tools(QWEN, schema, true)), ..Setup::default() };
+    assert!(read(setup.clone(), &qwen("a")).ends_with(']'));
+    assert!(read(setup, qwen("b").trim_start_matches("<tool_call>\n")).ends_with('!'));
+}
+
+#[test]
+fn a_call_that_is_required_is_of_a_tool_that_is_offered() {
+    let tools = Some(Tools { choice: Choice::Required, ..tools("hermes", json!({}), false) });
+    let calls = hermes("{}") + &hermes("{}").replace("\"w\"", "\"v\"");
+    assert_eq!(read(Setup { tools, ..Setup::default() }, &calls), "[w {}]!");
+}
+
+#[test]
+fn content_is_checked_for_its_formats() {
+    let constraint = Some(Constraint::Schema(r#"{"format": "date"}"#.into()));
+    let setup = Setup { constraint, ..Setup::default() };
+    assert!(parse(setup.clone(), r#""2027-02-28""#, End::Stop).1.is_ok());
+    assert!(parse(setup, r#""2027-02-31""#, End::Stop).1.is_err());
+}
+
+#[test]
+fn what_only_the_engine_can_check_does_not_succeed_once_a_stop_string_has_cut_it() {
+    let regex = |it: &str| Constraint::Regex(it.into());
+    for constraint in [Constraint::Grammar, regex(r"[^.]{1,5000}\."), regex("(?=y)yes.*")] {
+        let setup = Setup { constraint: Some(constraint), ..Setup::default() };
+        assert!(parse(setup.clone(), "yes please.", End::Stop).1.is_ok());
+        assert!(parse(setup.clone(), "yes", End::Length).1.is_ok());
+        assert!(parse(setup, "yes", End::StopString(" pl")).1.is_err());
+    }
 }
 
 fn awaiting_a_grammar(choice: Choice, is_strict: bool) -> Setup {
