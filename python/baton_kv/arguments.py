@@ -16,6 +16,8 @@ END_TAG += r'|</\\uff5cDSML\\uff5c ?parameter>)"'
 VALUE = re.compile(rf'(?<=")(?:{PADDING}| )([\w.-]+)(?:{PADDING}| )(?=({END_TAG}))')
 # Qwen's calls end so, and only its parser takes a newline off each end of a value.
 QWEN_END = r'"\n</function>\n</tool_call>"'
+# With no arguments, one newline stands for both of these.
+QWEN_CALL = re.compile(rf'>\\n"( [\w.-]+ {re.escape(QWEN_END)})')
 # These rules allow any value of their type.
 FREE = ("xml_", "basic_", "cohere_any")
 # The name of an argument that no schema lists, as in any tool that is not strict.
@@ -42,6 +44,7 @@ def narrowed_arguments(rules: str) -> str:
         return f"{padding}{value[1]}{padding}"
 
     rules = IDENTIFIER.sub(lambda it: it[1] + ANY_NAME, VALUE.sub(unpadded, rules))
+    rules = QWEN_CALL.sub(r'>" "\\n"?\1', rules)
     rule = re.compile(r"^(\S+) ::= (.*)$", re.MULTILINE)
     bodies, cures = dict(rule.findall(rules)), {}
     added: dict[str, str] = {}

@@ -66,6 +66,10 @@ def between_tags(name: str, counted: re.Match[str], end: str) -> Rules:
     return rules
 
 
+def read(rules: str) -> Rules:
+    return dict(re.findall(r"^(\S+) ::= (.*)$", rules, re.MULTILINE))
+
+
 def written(rules: Rules) -> str:
     return "".join(f"\n{name} ::= {body}" for name, body in rules.items())
 

@@ -16,7 +16,7 @@ from .hooks import find
 from .patterns import respelled
 from .ranges import marked
 from .reasoning import begin_grammars_as_told, follows_a_call
-from .subschemas import rewritten
+from .subschemas import opened, rewritten
 
 # The trials' names for those of vLLM's kinds of grammar that may have patterns.
 KINDS = {"JSON": "json_schema", "REGEX": "regex", "STRUCTURAL_TAG": "structural_tag"}
@@ -50,7 +50,7 @@ def rewrite_patterns_and_ranges() -> None:
     def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
         is_lark = kind == StructuredOutputOptions.GRAMMAR and grammar_is_likely_lark(text)
         name = "lark" if is_lark else KINDS.get(kind.name, "")
-        text = rewritten(name, respelled(name, text), marked)
+        text = rewritten(name, respelled(name, text), lambda it: marked(opened(it)))
         return compile(backend, kind, text, stop_token_ids)
 
     XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]

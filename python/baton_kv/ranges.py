@@ -3,6 +3,8 @@
 xgrammar would allow six decimals and no exponent, and so cut `2.5e-7` short as `2.5`. Its rules do
 not say which bounds they came from. So a schema's number is first replaced by a mark, an `enum` that
 holds its bounds, and the mark's rule is then written here.
+
+A listed number gets a mark too, since xgrammar would allow `0.7` only as `0.69999999999999996`.
 """
 
 import math
@@ -11,17 +13,18 @@ import struct
 from collections.abc import Iterable
 from decimal import Decimal
 from itertools import groupby
+from typing import Any
 
 from .lengths import Rules, written
-from .subschemas import Schema
+from .subschemas import EXCLUSIVE, Schema
 
 BOUNDS = {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
-# xgrammar reads the first of these that is there, and nothing beside it.
-EXCLUSIVE = ["$ref", "const", "enum", "anyOf", "oneOf", "allOf"]
 
 # Any integer that no real `enum` begins with.
 MARK = -7_318_264_095_571_640_283
 MARKED = re.compile(rf'\(\("{MARK}"\) \| \("(-?\d+)"\) \| \("(-?\d+)"\)\)')
+LIST_MARK = MARK + 1
+LISTED = re.compile(rf'\(\("{LIST_MARK}"\)((?: \| \("-?\d+"\))+)\)')
 
 # A number that is not yet in its range must get there within so many decimals, so that a model
 # which wants to stop cannot be made to write digits for ever.
@@ -47,6 +50,9 @@ def bounds_of(schema: Schema) -> tuple[float, float]:
 
 
 def marked(schema: Schema) -> Schema:
+    values = [schema["const"]] if "const" in schema else schema.get("enum")
+    if isinstance(values, list) and "$ref" not in schema and float in map(type, values):
+        return _listed(values)
     types = schema.get("type")
     types = types if isinstance(types, list) else [types]
     if "number" not in types or not schema.keys() & BOUNDS or schema.keys() & EXCLUSIVE:
@@ -55,6 +61,16 @@ def marked(schema: Schema) -> Schema:
     mark = {"type": "number", "enum": [MARK, *bits]}
     others = [it for it in types if it not in ("number", "integer")]
     return schema | ({"anyOf": [mark, schema | {"type": others}]} if others else mark)
+
+
+def _listed(values: list[Any]) -> Schema:
+    def is_double(value: Any) -> bool:
+        return type(value) in (int, float) and float(value) == value
+
+    bits = {struct.unpack("q", struct.pack("d", it))[0] for it in values if is_double(it)}
+    mark = {"type": "number", "enum": [LIST_MARK, *sorted(bits)]}
+    others = [it for it in values if not is_double(it)]
+    return {"anyOf": [mark, {"enum": others}]} if others else mark
 
 
 def with_ranges(rules: str) -> str:
@@ -66,7 +82,28 @@ def with_ranges(rules: str) -> str:
             added[name] = _range(*struct.unpack("2d", struct.pack("2q", *map(int, mark.groups()))))
         return name
 
-    return MARKED.sub(replace, rules) + written(added)
+    def spelled(mark: re.Match[str]) -> str:
+        bits = map(int, re.findall(r"-?\d+", mark[1]))
+        return _either(_spellings(*struct.unpack("d", struct.pack("q", it))) for it in bits)
+
+    return LISTED.sub(spelled, MARKED.sub(replace, rules)) + written(added)
+
+
+def _spellings(number: float) -> Body:
+    """With a few zeros after its last digit or none, and with an exponent or none."""
+
+    def padded(exact: Decimal) -> Body:
+        digits = f"{exact.normalize():f}"
+        return f'"{digits}" ' + ('"0"{0, 3}' if "." in digits else '("." "0"{1, 3})?')
+
+    exact = Decimal(repr(number))
+    power = exact.adjusted() if number else 0
+    sign = '"-"' if power < 0 else '"+"?'
+    ways = [padded(exact)] * (abs(power) <= DECIMALS_MAX)
+    # Otherwise a model that began `7` would be forced on to `7e-1`.
+    if abs(power) > 2:
+        ways.append(f'{padded(exact.scaleb(-power))} [eE] {sign} "0"? "{abs(power)}"')
+    return _either(ways)
 
 
 def _range(low: float, high: float) -> Body:

@@ -13,10 +13,11 @@ from jsonschema import Draft202012Validator
 from xgrammar import Grammar, GrammarCompiler, GrammarMatcher, TokenizerInfo
 
 from .escapes import ESCAPED
-from .grammars import format_grammar, narrowed
+from .formats import format_grammar
+from .grammars import narrowed
 from .patterns import has_a_long_repeat
-from .ranges import BOUNDS, EXCLUSIVE, bounds_of
-from .subschemas import Schema
+from .ranges import BOUNDS, bounds_of
+from .subschemas import EXCLUSIVE, Schema
 
 # With no `type`, any of these implies one.
 IMPLYING = {
@@ -142,7 +143,8 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
             it: Draft202012Validator({it: schema[it]}) for it in asserted & SCALAR - {head}
         }
         kept = {it for it, validator in validators.items() if all(map(validator.is_valid, values))}
-        return asserted - kept - (set() if _is_rounded(values, INTEGER_MAX) else {head})
+        is_changed = _is_rounded(values, INTEGER_MAX) or any(map(_holds_a_fraction, values))
+        return asserted - kept - (set() if is_changed else {head})
     if head == "allOf" and len(schema[head]) != 1:
         return {head}
     if head == "oneOf" and not _are_disjoint(schema[head], root):
@@ -216,6 +218,17 @@ def _is_rounded(tree: Any, limit: int) -> bool:
         parts = tree.values() if isinstance(tree, dict) else tree
         return any(_is_rounded(it, limit) for it in parts)
     return isinstance(tree, int) and not -limit - 1 <= tree <= limit
+
+
+def _holds_a_fraction(value: Any) -> bool:
+    """Within a listed array or object, xgrammar would demand `0.69999999999999996` for `0.7`."""
+    parts = value.values() if isinstance(value, dict) else value if isinstance(value, list) else []
+    return any(
+        f"{it:.17g}" != repr(it).removesuffix(".0")
+        if isinstance(it, float)
+        else _holds_a_fraction(it)
+        for it in parts
+    )
 
 
 def _leaves_its_string(pattern: str) -> bool:

@@ -6,6 +6,24 @@ from typing import Any
 
 Schema = dict[str, Any]
 
+# xgrammar reads the first of these that is there, and nothing beside it.
+EXCLUSIVE = ["$ref", "const", "enum", "anyOf", "oneOf", "allOf"]
+
+
+def opened(schema: Schema) -> Schema:
+    """With no word on its parts, xgrammar may allow only an empty array or object."""
+    types = schema.get("type")
+    types = types if isinstance(types, list) else [types]
+    items = {"items", "prefixItems", "unevaluatedItems"}
+    names = {"additionalProperties", "unevaluatedProperties", "patternProperties", "propertyNames"}
+    if schema.keys() & EXCLUSIVE:
+        return schema
+    if "array" in types and not schema.keys() & items:
+        schema = schema | {"items": {}}
+    if "object" in types and not (schema.get("properties") or schema.keys() & names):
+        schema = schema | {"additionalProperties": True}
+    return schema
+
 
 def rewritten(kind: str, text: str, change: Callable[[Schema], Schema]) -> str:
     """`change` is also given each format of a tag. Other kinds of grammar stay as they are."""

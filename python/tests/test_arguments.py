@@ -67,9 +67,9 @@ def forced_call(name: str, rules: Json) -> xgrammar.Grammar:
     return xgrammar.Grammar.from_structural_tag(tag)
 
 
-def parsed(name: str, rules: Json, texts: list[str]) -> list[Json]:
-    """By the gateway's parser, which is not told that the tool is strict."""
-    tools = [{"name": "w", "parameters": rules}]
+def parsed(name: str, rules: Json, texts: list[str], is_strict: bool = False) -> list[Json]:
+    """By the gateway's parser."""
+    tools = [{"name": "w", "parameters": rules, "strict": is_strict}]
     lines = "".join(json.dumps({"calls": name, "tools": tools, "text": it}) + "\n" for it in texts)
     command = "cargo run --quiet --profile test --package baton-parser --example parse".split()
     output = subprocess.check_output(command, input=lines.encode(), cwd=Path(__file__).parent)
@@ -85,6 +85,16 @@ def random_call(rng: random.Random, grammar: xgrammar.CompiledGrammar) -> str | 
         rng.shuffle(letters)
         text += next(filter(matcher.accept_string, letters))
     return None
+
+
+@pytest.mark.parametrize("format", schemas.ENFORCED_FORMATS)
+def test_the_gateway_accepts_what_the_grammar_of_a_format_allows(format: str) -> None:
+    rng, rules = random.Random(0), taking(STRING | {"format": format})
+    compiled = COMPILER.compile_grammar(narrowed(forced_call("qwen3_coder", rules)))
+    texts = list(filter(None, (random_call(rng, compiled) for _ in range(100))))
+    assert len(texts) > 20
+    answers = zip(texts, parsed("qwen3_coder", rules, texts, is_strict=True), strict=True)
+    assert not [text for text, answer in answers if answer["error"]]
 
 
 @pytest.mark.parametrize("name", PARSERS)
