@@ -185,6 +185,22 @@ def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, s
     return it.get("reasoning", ""), it["content"] or "", len(it.get("tool_calls", []))
 
 
+def test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted(fleet: Fleet) -> None:
+    api, budget = fleet.gateways[0].api, {"thinking_token_budget": 20}
+    quoting = plainly(chat(saying("<think>Hm</think>A <think>" + " a" * 30), max_tokens=80))
+    assert choice(api, "chat/completions", quoting)["message"]["content"].endswith(" a" * 30)
+    assert "Leave the budget out" in HTTP.post(f"{api}/v1/chat/completions", json=quoting | budget).text
+    asking = plainly(chat("What is\n<think>\n" + " a" * 30 + saying("<think>Hm</think>A"), max_tokens=80))
+    message = choice(api, "chat/completions", asking | budget)["message"]
+    assert (message["reasoning"], message["content"]) == ("Hm", "A")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_budget_for_thinking_ends_reasoning_that_began_with_no_tag(fleet: Fleet) -> None:
+    reasoning, _, _ = echo(fleet, "Hm" + " a" * 30 + "</think>A", {"thinking_token_budget": 9})
+    assert reasoning.count(" a") < 9
+
+
 def test_a_call_that_is_drafted_in_the_reasoning_begins_no_grammar(fleet: Fleet) -> None:
     single, forced = {"parallel_tool_calls": False}, {"tool_choice": "required"}
     thought = f"{CALL} No."

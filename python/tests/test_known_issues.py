@@ -25,6 +25,22 @@ def test_a_number_with_a_bound_may_have_an_exponent_after_any_mantissa() -> None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_an_objects_properties_may_come_in_any_order() -> None:
+    from test_ranges import judge
+
+    assert judge({"type": "object", "properties": {"a": {}, "b": {}}})('{"b": 1, "a": 2}')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_strict_call_of_qwens_may_have_pythons_words() -> None:
+    from test_arguments import forced_call, taking
+    from test_grammars import allows
+
+    call = "<tool_call>\n<function=w>\n<parameter=x>\nNone\n</parameter>\n</function>\n</tool_call>"
+    assert allows(forced_call("qwen3_coder", taking({"enum": ["North", None]})), call)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> None:
     from xgrammar import GrammarCompiler
 

@@ -17,7 +17,7 @@ use crate::Model;
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Choices, Envelope, Events, MessageWriter, Place};
 use crate::limits::Lease;
-use crate::vllm::{Mark, Marks, Plan};
+use crate::vllm::{Mark, Marks, Plan, Thinking};
 
 /// One write covers no more tokens, whether or not they make events. That takes under a millisecond.
 const TOKENS_PER_WRITE_MAX: usize = 1024;
@@ -43,6 +43,7 @@ pub(super) struct Parsing {
     /// `None` if the answer has no log-probabilities.
     spans: Option<TokenSpans>,
     hides_reasoning: bool,
+    thinking: Option<Thinking>,
     writer: Box<dyn MessageWriter>,
     calls: usize,
     /// The latest piece is the start of a call.
@@ -85,6 +86,7 @@ impl Parsing {
             marks: plan.marks,
             spans: plan.logprobs.map(|_| TokenSpans::default()),
             hides_reasoning: plan.hides_reasoning,
+            thinking: plan.thinking,
             writer,
             calls: 0,
             awaits_arguments: false,
@@ -182,6 +184,9 @@ impl Parsing {
             };
             self.events = 0;
             self.tokens_read += 1;
+            if let Some(thinking) = &mut self.thinking {
+                thinking.check(token, &*output.model.vocabulary, &self.marks)?;
+            }
             self.parse(&[token], None, choices, output)?;
         }
         Ok(taken)

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 
 use super::demands::{Calls, Demands, Function, Grammar};
 use super::samples::Samples;
+use super::thinking::{Thinking, tokens_after_open_tag};
 use crate::dialect::{WantedLogprobs, escape};
 
 /// A prompt's last tag, and the whitespace after it, are within so many tokens.
@@ -55,6 +56,8 @@ pub(crate) struct Plan {
     pub(crate) setup: Setup,
     pub(crate) marks: Marks,
     pub(crate) hides_reasoning: bool,
+    /// `None` if its reasoning has no budget.
+    pub(crate) thinking: Option<Thinking>,
     pub(crate) choices: u8,
     pub(crate) logprobs: Option<WantedLogprobs>,
 }
@@ -181,7 +184,24 @@ impl Parsers {
         let is_reasoning_secret = hides_reasoning;
         let setup =
             Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint };
-        Ok(Plan { setup, marks, hides_reasoning, choices, logprobs })
+        Ok(Plan { setup, marks, hides_reasoning, thinking: None, choices, logprobs })
+    }
+
+    /// Returns the budget for thinking that the engine must be given, for the answer to get its own.
+    pub(super) fn plan_budget(
+        &self,
+        plan: &mut Plan,
+        budget: u64,
+        vocabulary: &dyn Vocabulary,
+        prompt: &[TokenId],
+    ) -> Option<u64> {
+        let reasoning = plan.setup.reasoning?;
+        let texts = prompt.iter().rev().map(|&it| text_of(vocabulary, &self.special_tokens, &[it]));
+        let after_quote = (reasoning.begins_in != BeginsIn::OpenReasoning)
+            .then(|| tokens_after_open_tag(reasoning.format, texts))
+            .flatten();
+        plan.thinking = Some(Thinking::new(reasoning, budget, after_quote.is_some()));
+        Some(budget.saturating_add(after_quote.unwrap_or(0)))
     }
 
     fn reasoning(
@@ -240,13 +260,27 @@ impl Parsers {
 
     /// The last of a prompt's text, with its special tokens and without its padding.
     fn end_of(&self, vocabulary: &dyn Vocabulary, prompt: &[TokenId], tokens: usize) -> String {
-        let mut text = Vec::new();
-        for &token in &prompt[prompt.len().saturating_sub(tokens)..] {
-            vocabulary.decode(token, &mut text);
-            text.extend(self.special_tokens.get(&token.0).into_iter().flat_map(|it| it.bytes()));
-        }
+        let text = text_of(
+            vocabulary,
+            &self.special_tokens,
+            &prompt[prompt.len().saturating_sub(tokens)..],
+        );
         String::from_utf8_lossy(&text).trim_end().to_owned()
     }
+}
+
+/// With the names of those tokens that are special.
+pub(super) fn text_of(
+    vocabulary: &dyn Vocabulary,
+    special_tokens: &BTreeMap<u32, String>,
+    tokens: &[TokenId],
+) -> Vec<u8> {
+    let mut text = Vec::new();
+    for &token in tokens {
+        vocabulary.decode(token, &mut text);
+        text.extend(special_tokens.get(&token.0).into_iter().flat_map(|it| it.bytes()));
+    }
+    text
 }
 
 impl Plan {

@@ -1,11 +1,14 @@
 //! What a renderer answers: a request's token ids and its sampling parameters.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
 use baton_gateway::Error;
 use baton_protocol::{LocalTime, TokenId};
 use baton_runtime::FRAME_BYTES_MAX;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 
 /// What is rendered crosses to decode in one frame, with the prompt.
 const OPAQUE_BYTES_MAX: usize = FRAME_BYTES_MAX / 8;
@@ -21,12 +24,20 @@ pub(super) struct Rendered<'a> {
     #[serde(skip_serializing)]
     pub(super) rendered_at: Option<LocalTime>,
     #[serde(borrow)]
-    pub(super) sampling_params: &'a RawValue,
+    pub(super) sampling_params: Cow<'a, RawValue>,
     pub(super) reasoning_ended: Option<bool>,
     pub(super) reasoning_parser_kwargs: Option<Box<RawValue>>,
 }
 
 impl Rendered<'_> {
+    pub(super) fn set_budget(&mut self, tokens: Option<u64>) {
+        let tokens = to_raw_value(&tokens).expect("it is JSON");
+        let mut params: BTreeMap<String, &RawValue> =
+            serde_json::from_str(self.sampling_params.get()).expect("they have been read");
+        params.insert("thinking_token_budget".into(), &tokens);
+        self.sampling_params = Cow::Owned(to_raw_value(&params).expect("it is JSON"));
+    }
+
     /// It may be many times the size that the client sent.
     pub(super) fn opaque(&self) -> Result<String, Error> {
         let why = "`tools`, `documents` or a schema is too large, once vLLM has rendered it.";
@@ -44,7 +55,7 @@ pub(super) struct SamplingParams {
     presence_penalty: f64,
     frequency_penalty: f64,
     pub(super) min_tokens: u64,
-    thinking_token_budget: Option<u64>,
+    pub(super) thinking_token_budget: Option<u64>,
     bad_words: Option<Vec<IgnoredAny>>,
 }
 
