@@ -272,6 +272,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A pattern with no anchor cut its string short](a-pattern-with-no-anchor.md)
 - [A pattern in JSON allowed no escape](a-pattern-that-allowed-no-escape.md)
 - [Hidden reasoning with no tag came as content](hidden-reasoning-with-no-tag.md)
+- [The gateway trusted a grammar that had not held the answer](a-grammar-that-was-trusted.md)
+- [More valid values that a grammar forbade](more-values-that-a-grammar-forbade.md)
+- [A budget for thinking wrote into the answer](a-budget-wrote-into-the-answer.md)
 - [`baton usage` was slow, brittle, and short after a kill](faults-of-the-usage-sum.md)
 - [Fields that were silently ignored](fields-that-were-ignored.md)
 - [Half a key in a new file, and comments that were keys](half-a-key-in-a-new-file.md)

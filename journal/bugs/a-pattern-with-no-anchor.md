@@ -10,7 +10,7 @@
 Where xgrammar makes no automaton, that text leaves out what JSON must escape, or it could run past its quote.
 The first fix still kept a quote or a newline out of a JSON string with `\S`, since xgrammar's patterns match no escape. So rules of their own allowed those at an open end of an automaton, until [a later fix](a-pattern-that-allowed-no-escape.md) replaced them.
 
-In XML, the text before and after a match can together spell the closing tag, and so take the next argument for more of the string. Only the grammar held `format`, so the gateway now checks that too if such a tool has a pattern.
+In XML, the text before and after a match can together spell the closing tag, and so take the next argument for more of the string. Only the grammar held `format`, so the gateway now checks that too if such a tool has a pattern. It [now always does](a-grammar-that-was-trusted.md).
 
 **The cost.** A client that left out its anchors by mistake now gets what its schema says. In XML, an open end takes 0.2 s of CPU to compile with 49,000 tokens, as `.*` does, so a tool with many may be refused as too complex. In JSON it mostly takes 0.01 s.
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from importlib.util import find_spec
 from itertools import product
 from pathlib import Path
+from typing import Any
 
 import openai
 import pytest
@@ -66,12 +67,17 @@ def fleet(logs: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Flee
         yield fleet
 
 
-def choice(url: str, route: str, body: Json) -> Json:
+def post(url: str, route: str, body: Json) -> Any:
     """On a busy machine, vLLM may be too slow to render a request, and then it is told `busy`."""
     for _ in range(50):
         response = HTTP.post(f"{url}/v1/{route}", json=body, timeout=PATIENCE_S)
         if response.status_code != 429:
             break
+    return response
+
+
+def choice(url: str, route: str, body: Json) -> Json:
+    response = post(url, route, body)
     assert response.status_code == 200, response.text
     [first] = response.json()["choices"]
     return dict(first)
@@ -185,12 +191,16 @@ def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, s
     return it.get("reasoning", ""), it["content"] or "", len(it.get("tool_calls", []))
 
 
-def test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted(fleet: Fleet) -> None:
+def test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted(
+    fleet: Fleet,
+) -> None:
     api, budget = fleet.gateways[0].api, {"thinking_token_budget": 20}
     quoting = plainly(chat(saying("<think>Hm</think>A <think>" + " a" * 30), max_tokens=80))
     assert choice(api, "chat/completions", quoting)["message"]["content"].endswith(" a" * 30)
-    assert "Leave the budget out" in HTTP.post(f"{api}/v1/chat/completions", json=quoting | budget).text
-    asking = plainly(chat("What is\n<think>\n" + " a" * 30 + saying("<think>Hm</think>A"), max_tokens=80))
+    assert "Leave the budget out" in post(api, "chat/completions", quoting | budget).text
+    asking = plainly(
+        chat("What is\n<think>\n" + " a" * 30 + saying("<think>Hm</think>A"), max_tokens=80)
+    )
     message = choice(api, "chat/completions", asking | budget)["message"]
     assert (message["reasoning"], message["content"]) == ("Hm", "A")
 

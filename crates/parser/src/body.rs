@@ -43,6 +43,8 @@ pub(crate) struct Body {
     pub(crate) offsets: Offsets,
     /// The reasoning has ended by its tag, or never began. Until then the engine holds no call to a grammar.
     pub(crate) has_grammar: bool,
+    /// It never does.
+    is_free: bool,
     leeway: Leeway,
     /// Some content is more than whitespace.
     has_text: bool,
@@ -109,7 +111,7 @@ struct WholeCall<'a> {
 type Step = Result<Option<usize>, Error>;
 
 impl Body {
-    pub(crate) fn new(leeway: Leeway, tools: Tools, is_exclusive: bool) -> Self {
+    pub(crate) fn new(leeway: Leeway, tools: Tools, is_free: bool, is_exclusive: bool) -> Self {
         Self {
             tools,
             state: State::Content,
@@ -121,6 +123,7 @@ impl Body {
             held_end: 0,
             offsets: Offsets::default(),
             has_grammar: true,
+            is_free,
             leeway,
             has_text: false,
             has_content: false,
@@ -354,7 +357,8 @@ impl Body {
     /// The call's last tag has been read.
     fn check_call(&mut self, has_start: bool, pieces: &mut Pieces) -> Result<(), Error> {
         // Only the start of a section sets the engine's grammar off.
-        let had_grammar = self.has_grammar && (has_start || self.format().section.is_none());
+        let is_set_off = has_start || self.format().section.is_none();
+        let had_grammar = self.has_grammar && !self.is_free && is_set_off;
         self.call.check(&self.tools, had_grammar, &mut self.budget)?;
         self.is_call_due = true;
         match (&self.format().section, &self.format().tags) {

@@ -24,7 +24,9 @@ pub struct Setup {
     pub tools: Option<Tools>,
     /// A grammar begins where the reasoning ends, so no later tag can be that end.
     pub has_grammar: bool,
-    /// That grammar allows either calls or content, so only the answer's start can open a call.
+    /// The engine has no grammar at all for it, even if a tool is strict.
+    pub is_free: bool,
+    /// A client's grammar allows either calls or content, so only the answer's start can open a call.
     pub is_exclusive: bool,
     /// The client must not see it, so text that may be reasoning is no content if it is cut off.
     pub is_reasoning_secret: bool,
@@ -120,8 +122,15 @@ impl Setup {
 impl Parser {
     pub fn new(setup: Setup) -> Self {
         let leeway = setup.leeway();
-        let Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint } =
-            setup;
+        let Setup {
+            reasoning,
+            tools,
+            has_grammar,
+            is_free,
+            is_exclusive,
+            is_reasoning_secret,
+            constraint,
+        } = setup;
         Self {
             reasoning,
             has_grammar,
@@ -132,7 +141,7 @@ impl Parser {
             } else {
                 Phase::Body { is_in_doubt: false }
             },
-            body: tools.map(|tools| Body::new(leeway, tools, is_exclusive)),
+            body: tools.map(|tools| Body::new(leeway, tools, is_free, is_exclusive)),
             unread: String::new(),
             position: 0,
             offsets: Offsets::default(),
@@ -159,7 +168,23 @@ impl Parser {
         self.opens_with_call |= self.position == 0 && self.body.as_ref().is_some_and(is_opening);
         self.unread.push_str(text);
         self.position += text.len();
-        self.keeping_content(pieces, |parser, pieces| parser.read(false, pieces))
+        let was_reasoning = matches!(self.phase, Phase::Reasoning | Phase::Draft(_));
+        self.keeping_content(pieces, |parser, pieces| parser.read(false, pieces))?;
+        if was_reasoning && self.has_escaped_its_grammar(text.trim_end()) {
+            return Err(Error::new("one token has both the end of its reasoning and content"));
+        }
+        Ok(())
+    }
+
+    /// A grammar begins only after the token that completes the reasoning's last tag.
+    fn has_escaped_its_grammar(&self, token: &str) -> bool {
+        let is_only_tag = |end: &str| end.ends_with(token) || token.ends_with(end);
+        self.has_grammar
+            && matches!(
+                (&self.phase, &self.constraint),
+                (Phase::Body { .. }, Some((Constraint::Grammar, _)))
+            )
+            && self.reasoning.is_some_and(|it| !is_only_tag(it.format.end))
     }
 
     /// Takes a special token. Text leaves those out, but a call's values and its markup do not.

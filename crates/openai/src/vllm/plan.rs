@@ -161,7 +161,7 @@ impl Parsers {
             return Err(Error::invalid(Some("messages"), why));
         }
         if is_exclusive && demands.calls.is_some() && prompt.is_tagged != Some(true) {
-            let why = "`tools` could never be called beside this format for the answer. Make one of them strict, or set `tool_choice` to none.";
+            let why = "`tools` could never be called beside this format for the answer. Set `tool_choice` to none. With most models it is enough to make one of them strict.";
             return Err(Error::invalid(Some("tools"), why));
         }
         let tools =
@@ -181,9 +181,16 @@ impl Parsers {
         }
         let special_tokens = self.special_tokens.clone();
         let logprobs = logprobs.map(|it| WantedLogprobs { special_tokens, ..it });
-        let is_reasoning_secret = hides_reasoning;
-        let setup =
-            Setup { reasoning, tools, has_grammar, is_exclusive, is_reasoning_secret, constraint };
+        let (is_free, is_reasoning_secret) = (prompt.is_tagged.is_none(), hides_reasoning);
+        let setup = Setup {
+            reasoning,
+            tools,
+            has_grammar,
+            is_free,
+            is_exclusive,
+            is_reasoning_secret,
+            constraint,
+        };
         Ok(Plan { setup, marks, hides_reasoning, thinking: None, choices, logprobs })
     }
 

@@ -174,10 +174,11 @@ fn thousands_of_values_with_a_format_are_not_too_costly_to_check() {
 }
 
 #[test]
-fn a_call_that_left_out_the_start_of_its_section_had_no_grammar() {
+fn a_pattern_that_cannot_be_read_is_an_error_where_no_grammar_held_its_call() {
     let schema = json!({"properties": {"x": {"pattern": "(?=a)a"}}});
     let setup = Setup { tools: Some(tools(QWEN, schema, true)), ..Setup::default() };
     assert!(read(setup.clone(), &qwen("a")).ends_with(']'));
+    assert!(read(Setup { is_free: true, ..setup.clone() }, &qwen("b")).ends_with('!'));
     assert!(read(setup, qwen("b").trim_start_matches("<tool_call>\n")).ends_with('!'));
 }
 
@@ -186,6 +187,19 @@ fn a_call_that_is_required_is_of_a_tool_that_is_offered() {
     let tools = Some(Tools { choice: Choice::Required, ..tools("hermes", json!({}), false) });
     let calls = hermes("{}") + &hermes("{}").replace("\"w\"", "\"v\"");
     assert_eq!(read(Setup { tools, ..Setup::default() }, &calls), "[w {}]!");
+}
+
+#[test]
+fn content_in_the_token_that_ends_the_reasoning_has_escaped_its_grammar() {
+    let setup =
+        Setup { constraint: Some(Constraint::Grammar), has_grammar: true, ..Setup::default() };
+    let mut setup = reasoning(BeginsIn::Reasoning, setup);
+    setup.reasoning.iter_mut().for_each(|it| it.ends_at_token = false);
+    for (last, is_held) in [(">", true), (">\n", true), (">.", false)] {
+        let mut parser = Parser::new(setup.clone());
+        let mut tokens = ["a", "</think", last, "yes"].into_iter();
+        assert_eq!(tokens.all(|it| parser.push(it, &mut Vec::new()).is_ok()), is_held);
+    }
 }
 
 #[test]
