@@ -17,7 +17,7 @@
 
 **Still open.**
 
-- A property that comes out of order is lost. Any order needs a rule for each subset of the properties, or else xgrammar's `any_order`. We did not try that option, and do not know whether it keeps `required`.
+- A property that comes out of order is lost. Any order needs a rule for each subset of the properties. We tried xgrammar's `any_order`: its rules allow a property twice, and forget `required`.
 - Qwen's `None`, `True` and `False` are masked in a strict call. They are right only at the top of an argument, and xgrammar shares those rules with the JSON inside one.
 
 **The tests.** All of `test_values.py` failed before. The finder's script afterwards showed only what is still open.

@@ -101,7 +101,8 @@ MENDED_FORMATS = {
 
 
 def with_formats_mended(rules: str) -> str:
-    bodies, added = read(rules), {}
+    bodies = read(rules)
+    added: Rules = {}
 
     def cured(text: str, part: str, wanted: tuple[str, ...], cure: str) -> str:
         def replace(found: re.Match[str]) -> str:

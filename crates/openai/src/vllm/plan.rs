@@ -16,6 +16,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::demands::{Calls, Demands, Function, Grammar};
+use super::marks::{Marks, text_of};
 use super::samples::Samples;
 use super::thinking::{Thinking, tokens_after_open_tag};
 use crate::dialect::{WantedLogprobs, escape};
@@ -60,18 +61,6 @@ pub(crate) struct Plan {
     pub(crate) thinking: Option<Thinking>,
     pub(crate) choices: u8,
     pub(crate) logprobs: Option<WantedLogprobs>,
-}
-
-/// The tokens that mean more to a parser than their text.
-#[derive(Clone, Default)]
-pub(crate) struct Marks {
-    pub(crate) special_tokens: Arc<BTreeMap<u32, String>>,
-    pub(crate) reasoning_end: Option<TokenId>,
-}
-
-pub(crate) enum Mark<'a> {
-    ReasoningEnd,
-    Special(&'a str),
 }
 
 impl Parsers {
@@ -276,20 +265,6 @@ impl Parsers {
     }
 }
 
-/// With the names of those tokens that are special.
-pub(super) fn text_of(
-    vocabulary: &dyn Vocabulary,
-    special_tokens: &BTreeMap<u32, String>,
-    tokens: &[TokenId],
-) -> Vec<u8> {
-    let mut text = Vec::new();
-    for &token in tokens {
-        vocabulary.decode(token, &mut text);
-        text.extend(special_tokens.get(&token.0).into_iter().flat_map(|it| it.bytes()));
-    }
-    text
-}
-
 impl Plan {
     /// The answer is one text, which needs no parser while it is written.
     pub(super) fn is_plain(&self) -> bool {
@@ -321,15 +296,6 @@ impl Plan {
             "baton_reasoning_end": end, "baton_call_starts": call_starts, "baton_call_end": call_end,
             "baton_needs_answer": has_grammar, "enable_thinking": true, "thinking": true,
         }}))
-    }
-}
-
-impl Marks {
-    pub(crate) fn of(&self, token: TokenId) -> Option<Mark<'_>> {
-        if self.reasoning_end == Some(token) {
-            return Some(Mark::ReasoningEnd);
-        }
-        self.special_tokens.get(&token.0).map(|name| Mark::Special(name))
     }
 }
 

@@ -7,7 +7,7 @@ use baton_gateway::Error;
 use baton_parser::{BeginsIn, Reasoning, ReasoningFormat};
 use baton_protocol::{TokenId, Vocabulary};
 
-use super::plan::{Marks, text_of};
+use super::marks::{Marks, text_of};
 
 /// vLLM's count may differ from ours by so many tokens.
 const SLACK_TOKENS: u64 = 2;
