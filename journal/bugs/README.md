@@ -336,6 +336,12 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A backup under an old version](a-backup-under-an-old-version.md)
 - [Grace that kept too much](grace-that-kept-too-much.md)
 - [A record that outlasts its logs](a-record-that-outlasts-its-logs.md)
+- [An answer that had been cancelled or replaced came back](an-ended-answer-came-back.md)
+- [A dead gateway kept every answer past its minute](a-dead-gateway-kept-every-answer.md)
+- [A rival that left no name gave an answer two endings](a-rival-that-left-no-name.md)
+- [The last gateway to change its list met nobody](the-last-gateway-met-nobody.md)
+- [A new table with the old rules lost answers](a-new-table-with-old-rules-lost-answers.md)
+- [A drain took its IDs with it](a-drain-took-its-ids-with-it.md)
 - [A rival that was on no roster](a-rival-that-was-on-no-roster.md)
 - [A burst of cancels got 503, and a silent gateway's 503 came late](a-burst-of-cancels-and-the-wait-for-a-503.md)
 - [A holder that nobody asked](a-holder-that-nobody-asked.md)

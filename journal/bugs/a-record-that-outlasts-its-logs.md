@@ -14,3 +14,5 @@
 
 - `an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace`. To begin anew when no log is found would give a second text to a client that could not retry. To give no grace to an answer that was written whole would do so to one whose last packets were lost. So it stays an error.
 - `an_answer_has_its_grace_beside_a_replica_of_the_last_release`. All replicas must apply the same rules, and those of 0e5492c2 have no grace.
+
+That was [taken further later](a-dead-gateway-kept-every-answer.md).

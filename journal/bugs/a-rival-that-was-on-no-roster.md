@@ -15,3 +15,5 @@
 **The cost.** An answer whose log a rival copied just before the table was lost now ends with an error if the new table takes over 3 s, even if that rival lives and never won.
 
 **What is left.** All of it can happen within those 3 s: `a_stream_has_one_ending_though_a_rival_and_the_table_came_and_went_in_three_seconds`. Never to trust the roster would end every answer whose rival lost. An exact rule needs the rival's lease in each word of a takeover.
+
+That was [taken further later](a-rival-that-left-no-name.md).

@@ -16,3 +16,5 @@
 **What is left.** Only the last owner is told of a cancel, and only once: `a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel`. Cancels would have to be restored past their minute too, barring nothing. That has not been tried.
 
 And a request that gets `conflict` seems to renew its own later choices, which then meet a new first one: `a_conflict_does_not_keep_the_later_choices_of_an_earlier_answer`. To forget them even within their minute would lose those of an answer whose first choice had not begun. They should go when another body takes the ID, which has not been tried.
+
+That was [taken further later](an-ended-answer-came-back.md).

@@ -116,12 +116,12 @@ impl Gateway {
                 is_sampled: None,
             };
             [
-                Command::Open(id, Some(BodyDigest(key.0)), None),
+                Command::Open(id, Some(BodyDigest(key.0)), None, None),
                 Command::SetOwner { key, expected: None, owner },
-                Command::Close { key, was_admitted: true, late_by: None },
+                Command::Close { key, was_admitted: true, late_by: None, was_written: None },
             ]
         };
-        let renewal = (self.next == 0).then_some(Command::Renew(0, None, None));
+        let renewal = (self.next == 0).then_some(Command::Renew(0, None, None, None));
         let commands = Vec::from_iter(renewal.into_iter().chain((0..requests).flat_map(request)));
         let batch = Batch {
             lease,

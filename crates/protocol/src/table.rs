@@ -194,6 +194,13 @@ pub struct Owner {
     pub is_sampled: Option<bool>,
 }
 
+impl Owner {
+    /// The stream that made the answer's first token.
+    pub fn first_stream(&self) -> StreamId {
+        self.began_on.unwrap_or(self.stream)
+    }
+}
+
 /// The streams of a deterministic answer that may have gone further than its owner's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(transparent)]
@@ -299,9 +306,10 @@ pub struct Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Command {
     /// Makes the lease a holder of the ID, and reads its owner. An upload has no body yet. A resume may
-    /// know the stream of an ID that its maker could not report.
+    /// know the stream of an ID that its maker could not report. The last field says that the request
+    /// may be a new one: it is no resume, and no later choice.
     #[n(0)]
-    Open(#[n(0)] Id, #[n(1)] Option<BodyDigest>, #[n(2)] Option<FirstStream>),
+    Open(#[n(0)] Id, #[n(1)] Option<BodyDigest>, #[n(2)] Option<FirstStream>, #[n(3)] Option<bool>),
     /// Replaces the owner, if that is still the expected one.
     #[n(1)]
     SetOwner {
@@ -322,6 +330,9 @@ pub enum Command {
         /// How much of that minute has passed, if the table was out of reach.
         #[n(2)]
         late_by: Option<Duration>,
+        /// A connection has taken the whole answer.
+        #[n(3)]
+        was_written: Option<bool>,
     },
     /// If it has a number, and no stream is left, the ID also stays barred until a renewal names that
     /// number, or for a minute after the lease ends. The last field is as a close's `late_by`.
@@ -334,9 +345,15 @@ pub enum Command {
     #[n(5)]
     Announce(#[n(0)] u64),
     /// Extends the lease, and announces every made-up ID below that number. It names the cancels
-    /// whose answers have been written, or never will be. Then the sampled answers that its clients may still want.
+    /// whose answers have been written, or never will be. Then the sampled answers that its clients may still want,
+    /// and the gateways that it has lately seen with another table.
     #[n(6)]
-    Renew(#[n(0)] u64, #[n(1)] Option<Vec<u64>>, #[n(2)] Option<Vec<RequestKey>>),
+    Renew(
+        #[n(0)] u64,
+        #[n(1)] Option<Vec<u64>>,
+        #[n(2)] Option<Vec<RequestKey>>,
+        #[n(3)] Option<Vec<Stranded>>,
+    ),
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
     #[n(7)]
     Release(#[n(0)] LeaseId),
@@ -362,6 +379,9 @@ pub struct Report {
     /// Its owner still had its stream after this table was founded, so no lost table had a later one.
     #[n(6)]
     pub is_vouched: Option<bool>,
+    /// The gateway is leaving, so the table is only to pass this on to another.
+    #[n(7)]
+    pub needs_heir: Option<bool>,
 }
 
 impl Report {
@@ -373,7 +393,16 @@ impl Report {
     /// Of a hold that knows nothing more.
     pub fn of(id: Id) -> Self {
         let (body, owner, lasts) = (None, None, None);
-        Self { id, body, owner, is_cancelled: false, lasts, is_new: false, is_vouched: None }
+        Self {
+            id,
+            body,
+            owner,
+            is_cancelled: false,
+            lasts,
+            is_new: false,
+            is_vouched: None,
+            needs_heir: None,
+        }
     }
 }
 
@@ -426,6 +455,21 @@ pub struct Renewal {
     /// The leases that have been renewed in the last minute.
     #[n(10)]
     pub gateways: Option<Vec<(LeaseId, Lessee)>>,
+    /// All that any gateway has told the table of.
+    #[n(11)]
+    pub stranded: Option<Vec<Stranded>>,
+}
+
+/// A gateway that has another table, and has restored nothing to this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Stranded {
+    #[n(0)]
+    pub gateway: LeaseId,
+    #[n(1)]
+    pub table: TableId,
+    /// For how much longer its IDs may be known, if it has exited since it was seen.
+    #[n(2)]
+    pub lasts: Duration,
 }
 
 /// What one gateway tells another of its table.
@@ -506,6 +550,10 @@ pub enum Reply {
     /// retry's gateway and to the owner's, which keep its log.
     #[n(20)]
     Retried(#[n(0)] Box<Report>),
+    /// The gateway is to restore this to any new table, as it does its own IDs. It is the tombstone of a sampled
+    /// answer, or the answer of a gateway that is leaving.
+    #[n(21)]
+    Remember(#[n(0)] Box<Report>),
     /// For each of a lookup's numbers, whether its ID was cancelled as of that time.
     /// Then those whose answers had begun, and the IDs that have a sampled one.
     #[n(6)]

@@ -36,8 +36,7 @@ impl Gateway {
         self.settle(now);
     }
 
-    /// Another gateway has said which table it has, in answer to a question that left at `asked_at`.
-    /// Returns whether it must be asked again within a second.
+    /// See [`baton_ids::Client::handle_sighting`].
     pub fn handle_sighting(
         &mut self,
         asked_at: Duration,

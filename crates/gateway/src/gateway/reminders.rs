@@ -69,7 +69,7 @@ impl Gateway {
             && cached.log.finish.is_some()
             && cached.base.is_none()
             && cached.version.count < owner.version.count
-            && cached.stream.first() == owner.began_on.unwrap_or(owner.stream)
+            && cached.stream.first() == owner.first_stream()
             && self.clients.finished_with(key).any(|it| !self.clients.is_early(it))
         {
             cached.version = owner.version;

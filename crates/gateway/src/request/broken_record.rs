@@ -4,7 +4,7 @@
 //! This gateway has then put its own version back, and a later one may be forgotten. So its decode is asked
 //! whether it still has the stream. Until it has said so, a sampled answer's win counts only if any rival
 //! would have restored its own: this gateway has not been away for a minute, and no gateway has been lost with the table
-//! since a rival took the log.
+//! since a rival took the log, or while this gateway was paused.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use baton_protocol::{AttemptId, Call, Priority, StreamId, mix};
 
 use super::home::Home;
 use super::swaps::Shared;
-use super::{Context, Hold, Request, State, Stream};
+use super::{Context, Hold, Request, State, Stream, Taker};
 use crate::Error;
 use crate::router::Reach;
 use crate::takeover::Takeover;
@@ -71,7 +71,7 @@ impl Request {
         let shared = swaps.shared.take_if(|it| Some(it.count) < count);
         if !needs_proof {
             swaps.sole_at = context.now;
-        } else if shared.is_some_and(|it| it.is_adopted)
+        } else if shared.is_some_and(|it| it.taker == Taker::Adopting)
             && !context.ids.has_been_away_since(swaps.sole_at)
         {
             // It takes the answer over as any other gateway would, with no log of its own.
@@ -85,13 +85,13 @@ impl Request {
     }
 
     /// Another gateway has had the log of that version. One that has its ending can get no other.
-    pub(crate) fn note_shared(&mut self, version: Option<Version>, is_adopted: bool) {
+    pub(crate) fn note_shared(&mut self, version: Option<Version>, taker: Taker) {
         if self.log().finish.is_none() || self.takeover.is_swapping() {
             let count = version.map_or(0, |it| it.count);
-            let shared = self.details.swaps.shared.get_or_insert(Shared { count, is_adopted });
+            let shared = self.details.swaps.shared.get_or_insert(Shared { count, taker });
             *shared = Shared {
                 count: count.max(shared.count),
-                is_adopted: is_adopted && shared.is_adopted,
+                taker: if taker == shared.taker { taker } else { Taker::Unknown },
             };
         }
     }
@@ -114,11 +114,15 @@ impl Request {
 
     pub(super) fn needs_proof(&self, context: &Context) -> bool {
         let (ids, swaps) = (&context.ids, &self.details.swaps);
-        // An adopted stream can be taken back with all that its rival had, so the roster need not be trusted.
-        let may_be_lost = swaps
-            .shared
-            .as_ref()
-            .is_some_and(|it| it.is_adopted || ids.has_lost_a_gateway_since(swaps.sole_at));
+        let has_lost_a_gateway = ids.has_lost_a_gateway_since(swaps.sole_at);
+        let may_be_lost = match swaps.shared.map(|it| it.taker) {
+            Some(Taker::Listed) => has_lost_a_gateway,
+            // It may be newer than the roster.
+            Some(Taker::Adopting | Taker::Unknown) => true,
+            None if self.log().finish.is_some() => false,
+            // Clients leave a gateway that stands still, and word of that may have died with the decode.
+            None => has_lost_a_gateway && ids.has_slept_through_a_loss_since(swaps.sole_at),
+        };
         (may_be_lost || ids.has_been_away_since(swaps.sole_at)) && self.is_unproven(context)
     }
 

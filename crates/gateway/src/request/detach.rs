@@ -10,7 +10,7 @@ use baton_protocol::table::Version;
 use baton_protocol::{AttemptId, Call, Detach, Logprobs, ParkedLog, Priority};
 
 use super::search::RECALL_WAIT_MAX;
-use super::{Context, Request, State, Stream};
+use super::{Context, Request, State, Stream, Taker};
 use crate::router::Reach;
 use crate::takeover::{Source, Takeover};
 use crate::telemetry::Milestone;
@@ -112,8 +112,8 @@ impl Request {
             (_, Source::Rival | Source::Gateway) => {
                 let id = self.slot.attempt(context.next_serial());
                 let only_asks = (*source == Source::Rival).then_some(true);
-                let detach =
-                    peer::Detach { id, key: self.key(), version: owner.version, only_asks };
+                let (version, lease) = (owner.version, Some(context.ids.lease()));
+                let detach = peer::Detach { id, key: self.key(), version, only_asks, lease };
                 context.peers.ask(
                     context.now,
                     &owner.gateway_address,
@@ -351,10 +351,10 @@ impl Request {
 
     /// Another gateway is taking the log, so it must not grow under this version. The request goes
     /// on with a new stream, in case that gateway never swaps.
-    pub(crate) fn give_up_log(&mut self, context: &mut Context) -> Log {
+    pub(crate) fn give_up_log(&mut self, context: &mut Context, taker: Taker) -> Log {
         self.details.swaps.set_has_a_rival(true);
         self.details.home = None;
-        self.note_shared(self.version(), false);
+        self.note_shared(self.version(), taker);
         self.end_standby(context);
         if matches!(self.state, State::Streaming(_) | State::Moving(_)) {
             self.end_attempt(context);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, Logprob, NodeId, Run, StreamId, TokenId};
 
-use super::{Context, Made, Request, State};
+use super::{Context, Made, Request, State, Taker};
 use crate::LinkId;
 
 /// The stream that this gateway last had.
@@ -92,7 +92,7 @@ impl Request {
         let home = home.filter(|_| counts);
         let last = std::mem::replace(&mut self.details.home, home);
         if last.zip(home).is_some_and(|(last, it)| last.stream == it.stream && last != it) {
-            self.note_shared(self.version(), false);
+            self.note_shared(self.version(), Taker::Unknown);
         }
         last == home && home.is_some() && self.takeover.may_deliver()
     }

@@ -9,7 +9,7 @@ use baton_ids::Swap;
 use baton_protocol::table::{Owner, Version};
 
 use super::swaps::Withheld;
-use super::{Context, Hold, Meter, Request, State, Stream, is_cut_off};
+use super::{Context, Hold, Meter, Request, State, Stream, Taker, is_cut_off};
 use crate::backups::length_of;
 use crate::retry_cache::Base;
 use crate::takeover::{OwnLog, Takeover, Verdict};
@@ -99,7 +99,11 @@ impl Request {
     pub(super) fn open_id(&mut self, context: &mut Context, after: Option<EventId>) {
         let (chat, stream) = (&self.details.chat, after.and_then(|it| it.stream));
         let (id, body) = (chat.id(), Some(chat.body));
+        let is_first = chat.terms.first_choice.is_none() && !chat.terms.is_part_of_resume;
         let opened = match after {
+            None if is_first && chat.resume_after.is_none() => {
+                context.ids.open_from_start(context.now, id, chat.body, chat.has_new_id)
+            }
             None => context.ids.open(context.now, id, body, chat.has_new_id),
             Some(_) => context.ids.open_after(context.now, id, body, chat.has_new_id, stream),
         };
@@ -331,7 +335,8 @@ impl Request {
     /// ends no client's answer.
     pub(super) fn handle_detached(&mut self, context: &mut Context, decode: LinkId) {
         self.note(context, Milestone::Moved("detached"), decode);
-        self.note_shared(self.version(), self.state.stream().is_some());
+        let taker = if self.state.stream().is_some() { Taker::Adopting } else { Taker::Unknown };
+        self.note_shared(self.version(), taker);
         self.end_attempt(context);
         self.details.swaps.set_has_a_rival(true);
         self.details.home = None;

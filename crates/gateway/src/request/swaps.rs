@@ -33,8 +33,17 @@ pub(super) struct Swaps {
 pub(super) struct Shared {
     /// That of the latest such version.
     pub(super) count: u32,
+    pub(super) taker: Taker,
+}
+
+/// What is known of a gateway that has had the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Taker {
     /// It took the running stream, so that one's decode has what it went on with.
-    pub(super) is_adopted: bool,
+    Adopting,
+    /// It gave its lease, so the roster will show if it is lost with a table.
+    Listed,
+    Unknown,
 }
 
 /// A swap that is sent only once the new version has a backup.

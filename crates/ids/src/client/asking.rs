@@ -52,7 +52,8 @@ impl Client {
     fn ask_now(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
         let command = match wait.question {
             Question::Open(key, stream) => {
-                Command::Open(self.holds[&key].id, self.holds[&key].body, stream)
+                let hold = &self.holds[&key];
+                Command::Open(hold.id, hold.body, stream, hold.may_be_new.then_some(true))
             }
             Question::Cancel(cancel, id) => Command::Cancel(id, Some(cancel.0), None),
             Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),

@@ -12,6 +12,7 @@
 //! | [`pauses`] | whether this process has been paused |
 //! | [`hold`] | an ID for which the gateway has a connection |
 //! | [`recent`] | the IDs of the last minute, for a new table |
+//! | [`legacy`] | those of them that it hands on as it leaves |
 //! | [`made_up`] | which of its own IDs the table knows of |
 //! | [`answers`] | the cancels whose answers are yet to be written |
 //! | [`rivals`] | whether other gateways have another table |
@@ -30,6 +31,7 @@ mod congestion;
 mod events;
 mod hold;
 mod lease;
+mod legacy;
 mod links;
 mod lookups;
 mod made_up;
@@ -58,6 +60,7 @@ use self::clock::Clock;
 use self::events::Events;
 use self::hold::{Grant, Hold, Ownership};
 use self::lease::{Lease, Stage};
+use self::legacy::Legacy;
 use self::links::Links;
 use self::lookups::Lookups;
 use self::made_up::MadeUpIds;
@@ -101,6 +104,7 @@ pub struct Client {
     /// Numbers both holds and swaps.
     serials: u64,
     recent: Recent,
+    legacy: Legacy,
     grace: Grace,
     /// The sampled answers that clients may still want, for the next renewal.
     retried: BTreeSet<RequestKey>,
@@ -119,6 +123,8 @@ pub struct Client {
     /// When a table last answered, and when it last did after [`MEMORY`] in which none had.
     answered_at: Duration,
     returned_at: Duration,
+    /// When it last joined a table with no time awake in the one before, since a pause.
+    overslept_at: Duration,
     events: Events,
 }
 
@@ -148,6 +154,7 @@ impl Client {
             holds: BTreeMap::new(),
             serials: 0,
             recent: Recent::default(),
+            legacy: Legacy::default(),
             grace: Grace::default(),
             retried: BTreeSet::new(),
             backlog: VecDeque::new(),
@@ -163,6 +170,7 @@ impl Client {
             ticked_at: Duration::ZERO,
             answered_at: Duration::ZERO,
             returned_at: Duration::ZERO,
+            overslept_at: Duration::ZERO,
             events: Events::default(),
         }
     }
@@ -206,6 +214,7 @@ impl Client {
             Reply::Cancelled(..) if self.session.is_none() => {}
             Reply::Cancelled(id, at) => self.hear_of_cancel(now, id.key, self.age_of(now, at)),
             Reply::Retried(report) => self.handle_retried(now, *report),
+            Reply::Remember(report) => self.inherit(now, *report),
             Reply::Wanted(number) => self.announce(now, number),
             Reply::LookedUp(answers, as_of, begun, sampled) => {
                 sampled.into_iter().flatten().for_each(|key| self.want(key));
@@ -254,6 +263,7 @@ impl Client {
             self.acquire(now);
             self.take_turns(now);
             self.report_backlog(now);
+            self.bequeath(now);
             self.keep_lease(now);
             self.flush(now);
         }
@@ -353,6 +363,9 @@ impl Client {
     fn join(&mut self, now: Duration, table: TableId) {
         let last = self.session.replace(Session::new(table));
         self.tables_joined += 1;
+        if self.lease.renewed_at().is_some_and(|it| !self.pauses.had_caught_up_by(it)) {
+            self.overslept_at = now;
+        }
         self.lease.join_table();
         self.roster.join_table(now);
         self.rivals.join(table);
@@ -446,10 +459,12 @@ impl Client {
             let announced_below = self.made_up.announce_the_old(now);
             let retried =
                 Some(Vec::from_iter(mem::take(&mut self.retried))).filter(|it| !it.is_empty());
-            let renew = Command::Renew(announced_below, self.answers.take_reports(), retried);
+            let (answered, stranded) = (self.answers.take_reports(), self.rivals.stranded(now));
+            let renew = Command::Renew(announced_below, answered, retried, stranded);
             self.submit(now, renew, Purpose::Renewal(now));
         }
-        let has_told_all = self.backlog.is_empty() && self.waits.wake_at().is_none();
+        let has_told_all =
+            self.backlog.is_empty() && self.legacy.is_given() && self.waits.wake_at().is_none();
         if self.lease.stage == Stage::Leaving && has_told_all {
             self.lease.stage = Stage::Releasing;
             self.submit(now, Command::Release(self.id), Purpose::Nothing);
@@ -459,6 +474,12 @@ impl Client {
     fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
         self.lease.handle_renewal(asked_at, &renewal);
         renewal.gateways.iter().flatten().for_each(|&(it, _)| self.rivals.note_restored(it));
+        self.rivals.hear_of_stranded(now, renewal.stranded.as_deref().unwrap_or_default());
+        if renewal.gateways.is_none() && !renewal.restrictions.refuses_ids_for.is_zero() {
+            // Under the rules of 0e5492c2, a new table has no grace, and renews no retry that it refuses.
+            self.grace.extend(now, (Duration::ZERO, crate::MEMORY));
+            self.backlog.extend(self.recent.prolong_sampled(now));
+        }
         self.roster.note(asked_at, renewal.gateways);
         renewal.grace.into_iter().for_each(|it| self.grace.extend(now, it));
         if let Some(table) = self.table() {
@@ -493,6 +514,7 @@ impl Client {
             for key in Vec::from_iter(self.holds.keys().copied()) {
                 self.close(now, key);
             }
+            self.gather_legacy(now);
             self.lease.stage =
                 if self.session.is_some() { Stage::Leaving } else { Stage::Released };
         }
@@ -557,9 +579,11 @@ impl Client {
     ) -> bool {
         self.rivals.hear(asked_at, sighting);
         let is_stranded = !self.rivals.has_joined(sighting.table) && !self.roster.has(gateway);
-        match is_stranded {
-            true => self.rivals.note_stranded(asked_at, gateway, sighting.table),
-            false => self.rivals.note_restored(gateway),
+        if is_stranded {
+            self.rivals.note_stranded(asked_at, gateway, sighting.table);
+            self.lease.hurry();
+        } else {
+            self.rivals.note_restored(gateway);
         }
         is_stranded
     }
@@ -577,6 +601,16 @@ impl Client {
     /// The gateways that have lately renewed their leases, whether or not they are listed as members.
     pub fn gateways(&self) -> impl Iterator<Item = &Lessee> {
         self.roster.present()
+    }
+
+    /// That gateway has called this one. It may be too new for the table's last list.
+    pub fn note_gateway(&mut self, now: Duration, gateway: LeaseId) {
+        self.roster.meet(now, gateway);
+    }
+
+    /// Whether a table has since been lost while this gateway was paused, or had only just woken.
+    pub fn has_slept_through_a_loss_since(&self, time: Duration) -> bool {
+        self.overslept_at > time
     }
 
     /// Whether a table may since have been lost with a gateway that has not come back.

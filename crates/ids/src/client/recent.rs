@@ -12,6 +12,8 @@ use crate::{Grace, MEMORY};
 const RECORDS_SOFT_MAX: usize = 2_000_000;
 const RECORDS_MAX: usize = 3_000_000;
 
+const PROLONG_INTERVAL: Duration = Duration::from_secs(15);
+
 /// A B-tree, because rehashing a map of this size would pause the gateway and delay cancels.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Recent {
@@ -19,6 +21,7 @@ pub(super) struct Recent {
     records: BTreeMap<RequestKey, (Duration, Report)>,
     /// Each key once, with when to see whether it has expired.
     expiries: VecDeque<(Duration, RequestKey)>,
+    prolong_at: Duration,
 }
 
 impl Recent {
@@ -43,6 +46,35 @@ impl Recent {
         true
     }
 
+    /// Remembers what another has known, unless it knows better. True if it has.
+    pub(super) fn inherit(&mut self, now: Duration, report: Report) -> bool {
+        let (key, until) = (report.id.key, now + report.lasts.unwrap_or_default().min(MEMORY));
+        let answer =
+            |it: &Report| it.owner.as_ref().map(|it| (it.first_stream(), it.version.count));
+        let has_room = self.records.len() < RECORDS_SOFT_MAX;
+        let Some((own_until, own)) = self.records.get_mut(&key) else {
+            if has_room {
+                self.expiries.push_back((until, key));
+                self.records.insert(key, (until, report));
+            }
+            return has_room;
+        };
+        let is_later = match answer(own).zip(answer(&report)) {
+            Some((own, other)) if own.0 == other.0 => own.1 < other.1,
+            _ => *own_until <= now && now < until,
+        };
+        let is_taken = is_later && !(own.is_cancelled && now < *own_until);
+        if is_taken {
+            (*own_until, *own) = (until.max(*own_until), Report { is_new: own.is_new, ..report });
+        }
+        is_taken
+    }
+
+    /// The keys of its sampled answers and its tombstones, with the oldest first.
+    pub(super) fn sampled(&self) -> impl Iterator<Item = RequestKey> {
+        self.keys().filter(|it| self.records[it].1.is_sampled())
+    }
+
     pub(super) fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
         self.records.get(&key).is_some_and(|(until, it)| now < *until && it.is_cancelled)
     }
@@ -54,6 +86,21 @@ impl Recent {
         {
             report.owner.iter_mut().for_each(|it| it.is_sampled = None);
         }
+    }
+
+    /// Now and then, begins the minute again of each sampled answer that is in one. Returns their keys.
+    pub(super) fn prolong_sampled(&mut self, now: Duration) -> Vec<RequestKey> {
+        let mut keys = Vec::new();
+        if now >= self.prolong_at {
+            self.prolong_at = now + PROLONG_INTERVAL;
+            for (&key, (until, report)) in &mut self.records {
+                if now < *until && report.is_sampled() {
+                    *until = now + MEMORY;
+                    keys.push(key);
+                }
+            }
+        }
+        keys
     }
 
     pub(super) fn keys(&self) -> impl Iterator<Item = RequestKey> {

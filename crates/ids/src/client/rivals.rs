@@ -4,12 +4,13 @@
 //! since this gateway's was founded is a rival, and neither knows the other's IDs and cancels.
 //!
 //! Gateways also serve on after their table is lost. If this one never had that table, their list may lead
-//! to no replica of the new one, and then they cannot restore their IDs to it.
+//! to no replica of the new one, and then they cannot restore their IDs to it. The table passes word of those on,
+//! since the last of them to be restarted meets none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::table::{LeaseId, Sighting, TableId};
+use baton_protocol::table::{LeaseId, Sighting, Stranded, TableId};
 
 use crate::MEMORY;
 
@@ -28,6 +29,8 @@ pub(super) struct Rivals {
     joined: VecDeque<TableId>,
     /// The gateways that have not reached this one's table, each with its own and when it last had that.
     stranded: BTreeMap<LeaseId, (TableId, Duration)>,
+    /// Until when those that the last renewal named may have IDs.
+    stranded_elsewhere_until: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,10 +76,23 @@ impl Rivals {
         self.stranded.remove(&gateway);
     }
 
+    /// Those that it has seen itself in the last minute.
+    pub(super) fn stranded(&self, now: Duration) -> Option<Vec<Stranded>> {
+        let all = self.stranded.iter().filter_map(|(&gateway, &(table, seen_at))| {
+            Some(Stranded { gateway, table, lasts: (seen_at + MEMORY).checked_sub(now)? })
+        });
+        Some(Vec::from_iter(all)).filter(|it| !it.is_empty())
+    }
+
+    pub(super) fn hear_of_stranded(&mut self, now: Duration, stranded: &[Stranded]) {
+        let unknown = stranded.iter().filter(|it| !self.has_joined(it.table));
+        self.stranded_elsewhere_until = unknown.map(|it| now + it.lasts).max().unwrap_or_default();
+    }
+
     /// Whether an ID may be running, or known, without this gateway's table knowing it.
     pub(super) fn may_know_ids(&self, now: Duration) -> bool {
         let is_any_stranded = self.stranded.values().any(|&(_, seen_at)| now < seen_at + MEMORY);
-        is_any_stranded || self.has_second_table(now)
+        is_any_stranded || now < self.stranded_elsewhere_until || self.has_second_table(now)
     }
 
     /// Whether another table has run beside this one. A lost one is no danger to cancels, since a new

@@ -1,6 +1,7 @@
 //! The gateways that the table hears from, and those of a lost table that have not restored what they knew.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use baton_protocol::table::{LeaseId, Lessee};
@@ -13,6 +14,8 @@ pub(super) struct Roster {
     present: Vec<(LeaseId, Lessee)>,
     /// When that renewal was asked for. None if it had no list.
     listed_at: Option<Duration>,
+    /// Those that have called since, and when they last did.
+    met: BTreeMap<LeaseId, Duration>,
     /// Each with when this gateway joined the table that lacked it.
     missing: BTreeMap<LeaseId, Duration>,
     /// The latest such time of those that are waited for no more.
@@ -28,11 +31,18 @@ impl Roster {
         if self.listed_at.take().is_none_or(|it| now > it + SILENT_AFTER) {
             self.lost_at = now;
         }
-        self.missing.extend(self.present.drain(..).map(|(it, _)| (it, now)));
+        let known =
+            self.present.drain(..).map(|(it, _)| it).chain(mem::take(&mut self.met).into_keys());
+        self.missing.extend(known.map(|it| (it, now)));
+    }
+
+    pub(super) fn meet(&mut self, now: Duration, gateway: LeaseId) {
+        self.met.insert(gateway, now);
     }
 
     pub(super) fn note(&mut self, asked_at: Duration, present: Option<Vec<(LeaseId, Lessee)>>) {
         self.listed_at = present.is_some().then_some(asked_at);
+        self.met.retain(|_, at| *at >= asked_at);
         let present = present.unwrap_or_default();
         present.iter().for_each(|(it, _)| _ = self.missing.remove(it));
         self.present = present;

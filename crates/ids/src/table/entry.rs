@@ -43,6 +43,9 @@ pub(super) const CHOICES_FROM_RULES: u32 = 4;
 /// The first by which a renewal lists the gateways.
 pub(super) const ROSTER_FROM_RULES: u32 = 4;
 
+/// The first by which gateways tell each other of those that have another table.
+pub(super) const STRANDED_FROM_RULES: u32 = 4;
+
 /// Removes the fields that a replica with only those rules would not read.
 pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
     let mut owner = match command {
@@ -59,12 +62,16 @@ pub(super) fn keep_to_rules(command: &mut Command, rules: u32) {
     if let Some(owner) = owner.filter(|_| rules < HINTS_FROM_RULES) {
         (owner.engine, owner.other_streams) = (None, None);
     }
+    if let Command::Report(report) = command {
+        report.needs_heir.take_if(|_| rules < GRACE_FROM_RULES);
+    }
     match command {
         Command::Cancel(_, number, late_by) if rules < ANSWERS_FROM_RULES => {
             (*number, *late_by) = (None, None)
         }
+        Command::Renew(.., stranded) if rules < STRANDED_FROM_RULES => *stranded = None,
         _ if rules > FIRST_RULES => {}
-        Command::Open(_, _, stream) => *stream = None,
+        Command::Open(_, _, stream, _) => *stream = None,
         Command::Close { late_by, .. } => *late_by = None,
         Command::Report(report) => report.is_vouched = None,
         _ => {}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
-use baton_protocol::table::{Batch, Lessee, Outcome};
+use baton_protocol::table::{Batch, Lessee, Outcome, Stranded};
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashSet;
 
@@ -33,6 +33,9 @@ pub(super) struct Lease {
     /// For how long no leader has been at work since its renewal. It is only for the status.
     #[n(12)]
     pub(super) unheard_for: Option<Duration>,
+    /// The gateways that it had seen with another table, as of its last renewal.
+    #[n(13)]
+    pub(super) stranded: Option<(Duration, Vec<Stranded>)>,
     /// An index of the records. A copy works it out again.
     #[cbor(skip)]
     pub(super) held: Held,

@@ -17,6 +17,8 @@ mod grace;
 mod lease;
 mod record;
 mod records;
+mod stranded;
+mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -100,6 +102,9 @@ impl Table {
         if rules < entry::ANSWERS_FROM_RULES {
             self.forget_answers();
         }
+        if rules < entry::STRANDED_FROM_RULES {
+            self.forget_stranded();
+        }
         self.times.lease = lease;
         self.times.confirms_cancels_at.get_or_insert(lease);
         self.wait_out(entry.outage());
@@ -175,6 +180,7 @@ impl Table {
             outcomes: Default::default(),
             unanswered: None,
             unheard_for: None,
+            stranded: None,
             held: Default::default(),
         });
         lease.stage != Stage::Ended
@@ -186,6 +192,7 @@ impl Table {
             return notices.push(Notice::Gateway(id, Reply::LeaseEnded(table)));
         };
         let Some(applied) = lease.outcomes.receive(&batch) else { return };
+        self.note_return(id);
         let times = self.true_time(settings.rules).zip(batch.sent_at);
         let waited =
             times.map_or(Duration::ZERO, |(now, sent_at)| now.time.saturating_sub(sent_at));
@@ -212,7 +219,8 @@ impl Table {
     ) -> Outcome {
         entry::keep_to_rules(&mut command, settings.rules);
         match command {
-            Command::Open(id, body, stream) => {
+            Command::Open(id, body, stream, may_be_new) => {
+                self.end_last_answer(lease, id.key, body, may_be_new.is_some(), notices);
                 return self.open(lease, id, body, stream, settings, notices);
             }
             Command::SetOwner { key, expected, owner } => {
@@ -220,14 +228,18 @@ impl Table {
             }
             Command::Cancel(id, number, late_by) => {
                 let Some(until) = self.end_of_minute(late_by) else { return Outcome::Waiting };
-                let outcome = self.cancel(id, until, settings, notices);
+                let outcome = self.cancel(lease, id, until, settings, notices);
                 if let (Some(number), Outcome::Done | Outcome::Restricted) = (number, &outcome) {
                     self.await_answer(lease, number, id.key);
                 }
                 return outcome;
             }
+            Command::Report(report) if report.needs_heir.is_some() => {
+                self.bequeath(lease, report, notices)
+            }
             Command::Report(report) => return self.report(lease, *report, settings, notices),
-            Command::Renew(announced_below, answered, retried) => {
+            Command::Renew(announced_below, answered, retried, stranded) => {
+                self.note_stranded(lease, stranded);
                 retried
                     .into_iter()
                     .flatten()
@@ -235,7 +247,7 @@ impl Table {
                 answered.into_iter().flatten().for_each(|it| self.end_answer(lease, it));
                 return self.renew(lease, announced_below, settings.rules);
             }
-            Command::Close { key, was_admitted, late_by } => {
+            Command::Close { key, was_admitted, late_by, was_written } => {
                 // A retry may be refused before its gateway has heard that the answer had begun.
                 let has_begun = settings.rules >= entry::BEGINNINGS_FROM_RULES
                     && self.records.get(self.times.now, key).is_some_and(|it| it.owner.is_some());
@@ -254,6 +266,9 @@ impl Table {
                     self.keep_for_retry(lease, key, notices);
                 }
                 self.close(lease, key, until, was_admitted || has_begun);
+                if was_written.is_some() && late_by.is_none() {
+                    self.note_written(lease, key);
+                }
             }
             Command::Announce(number) => self.lease(lease).announced.insert(number),
             Command::Release(ended) => {
@@ -297,6 +312,7 @@ impl Table {
             time,
             grace,
             gateways: (rules >= entry::ROSTER_FROM_RULES).then(|| gateways.collect()),
+            stranded: self.stranded(),
         }))
     }
 
@@ -386,6 +402,10 @@ impl Table {
             Err(Conflict) if may_wait && record.is_only_held(now) => Outcome::Waiting,
             Err(Conflict) => Outcome::Conflict,
         });
+        // Or their own opens would renew them, for that body's next answer.
+        if let (Outcome::Conflict, Some(body)) = (&outcome, body) {
+            self.discard(lease, &self.later_choices_of(id.key, body), notices);
+        }
         // A new answer has none of the last one's choices.
         if rules >= entry::GRACE_FROM_RULES && body.is_some() && outcome == Outcome::Owner(None) {
             for key in self.later_choices(id.key) {
@@ -393,6 +413,23 @@ impl Table {
             }
         }
         outcome
+    }
+
+    /// Forgets an answer that is past its minute, if this request takes its ID.
+    fn end_last_answer(
+        &mut self,
+        lease: LeaseId,
+        key: RequestKey,
+        body: Option<BodyDigest>,
+        may_be_new: bool,
+        notices: &mut Vec<Notice>,
+    ) {
+        self.forget_if_buried(key);
+        let now = self.times.now;
+        let record = self.records.get(now, key).filter(|_| now >= self.times.opens_ids_at);
+        if record.is_some_and(|it| it.yields_to(now, body) || (may_be_new && self.is_spent(key))) {
+            self.discard(lease, &self.choices(key), notices);
+        }
     }
 
     /// Or else every answer that had ended would expire before a new table served its first resume.
@@ -472,6 +509,7 @@ impl Table {
 
     fn cancel(
         &mut self,
+        lease: LeaseId,
         id: Id,
         until: Duration,
         Settings { rules, limits, .. }: Settings,
@@ -480,7 +518,7 @@ impl Table {
         let now = self.times.now;
         let has_room = self.records.get(now, id.key).is_some()
             || self.records.has_room_for_cancel(limits, id.tenant);
-        self.tell_owner_of_cancel(id, rules, notices);
+        self.bury(lease, &self.choices(id.key), notices);
         if has_room {
             self.records.upsert(now, id, |record| record.cancel(until));
             self.index(id.key);
@@ -509,6 +547,12 @@ impl Table {
         notices: &mut Vec<Notice>,
     ) -> Outcome {
         let (now, id, cancels) = (self.times.now, report.id, report.is_cancelled);
+        self.forget_if_buried(id.key);
+        let closed =
+            report.owner.as_ref().filter(|_| report.lasts.is_some() && report.is_sampled());
+        if closed.is_some_and(|it| self.is_buried(id.key, it)) {
+            return Outcome::Done;
+        }
         let is_surplus = report.is_new
             && self.records.get(now, id.key).is_none()
             && !self.records.has_room_for_id(limits, id.tenant);
@@ -532,12 +576,19 @@ impl Table {
         outcome
     }
 
-    /// The keys of the other choices of that ID's answer, which have a record each.
+    /// The keys of all the choices of that ID's answer, which have a record each.
+    fn choices(&self, key: RequestKey) -> Vec<RequestKey> {
+        [key].into_iter().chain(self.later_choices(key)).collect()
+    }
+
     fn later_choices(&self, key: RequestKey) -> Vec<RequestKey> {
-        let record = |key| self.records.get(self.times.now, key);
-        let Some(body) = record(key).and_then(|it| it.body) else { return Vec::new() };
+        let body = self.records.get(self.times.now, key).and_then(|it| it.body);
+        body.map_or_else(Vec::new, |body| self.later_choices_of(key, body))
+    }
+
+    fn later_choices_of(&self, key: RequestKey, body: BodyDigest) -> Vec<RequestKey> {
         let keys = (1..=u8::MAX).map(|choice| key.of_choice(body, choice));
-        keys.take_while(|&it| record(it).is_some()).collect()
+        keys.take_while(|&it| self.records.get(self.times.now, it).is_some()).collect()
     }
 
     /// Notes a record in the leases that hold it.

@@ -91,5 +91,5 @@ fn a_copy_of_the_table_waits_for_the_same_answers() {
     log.run(1, Cancel(id("a"), Some(1), None));
     let mut copy = log.copy();
     copy.pass(seconds(70));
-    assert_eq!(copy.run(2, Open(id("a"), BODY, None)), Some(Outcome::Cancelled));
+    assert_eq!(copy.run(2, Open(id("a"), BODY, None, None)), Some(Outcome::Cancelled));
 }

@@ -23,7 +23,7 @@ fn check<const ROWS: usize>(log: &mut Log, rows: [(u64, u64, Command, Outcome); 
 }
 
 fn open(id: Id, body: Option<BodyDigest>) -> Command {
-    Command::Open(id, body, None)
+    Command::Open(id, body, None, None)
 }
 
 fn owned_by(owner: &Owner) -> Outcome {
@@ -43,6 +43,7 @@ fn held(id: Id, body: Option<BodyDigest>, owner: &Owner) -> Report {
         lasts: None,
         is_new: false,
         is_vouched: None,
+        needs_heir: None,
     }
 }
 
@@ -51,7 +52,7 @@ fn report(report: Report) -> Command {
 }
 
 fn renew(log: &mut Log, gateway: u64) -> Renewal {
-    match log.run(gateway, Renew(0, None, None)) {
+    match log.run(gateway, Renew(0, None, None, None)) {
         Some(Outcome::Renewed(renewal)) => *renewal,
         other => panic!("{other:?}"),
     }
@@ -130,7 +131,7 @@ fn a_silent_gateway_holds_up_only_its_own_ids_and_only_for_its_lease() {
     log.pass(LEASE - ms(1));
     renew(&mut log, 2);
     check(&mut log, [(0, 2, Cancel(a, None, None), Waiting), (1, 2, Cancel(a, None, None), Done)]);
-    assert_eq!(log.run(1, Renew(0, None, None)), None);
+    assert_eq!(log.run(1, Renew(0, None, None, None)), None);
     assert_eq!(log.told.pop(), Some((1, Reply::LeaseEnded(TABLE))));
 }
 
@@ -207,7 +208,7 @@ fn a_made_up_id_belongs_to_its_maker_until_it_is_announced() {
         (0, 2, Cancel(made_up(9, 4), None, None), Done),
     ];
     check(&mut log, rows);
-    log.run(1, Renew(5, None, None));
+    log.run(1, Renew(5, None, None, None));
     check(
         &mut log,
         [
@@ -294,6 +295,7 @@ fn a_restored_cancel_lasts_for_what_was_left_of_its_minute() {
         lasts,
         is_new: false,
         is_vouched: None,
+        needs_heir: None,
     };
     let rows = [
         (0, 1, report(cancel), Cancelled),
@@ -403,7 +405,7 @@ fn a_resume_that_names_its_stream_opens_an_unannounced_id_except_under_the_first
     let version = Version::first_of(lease(1));
     let first = Owner { version, decode_address: "".into(), ..owner(1, 1) };
     let stream = FirstStream { id: first.stream, decode: first.decode, cached_tokens: 0 };
-    let resume = Command::Open(a, BODY, Some(stream));
+    let resume = Command::Open(a, BODY, Some(stream), None);
     let mut earlier = log.clone();
     earlier.settings.rules = 1;
     check(&mut earlier, [(0, 2, resume.clone(), Waiting), (0, 2, open(a, None), Waiting)]);

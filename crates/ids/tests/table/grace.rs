@@ -10,14 +10,14 @@ use crate::{BODY, id, seconds};
 /// No gateway renews its lease.
 fn with_an_answer(is_sampled: Option<bool>) -> Log {
     let mut log = Log::confirmed();
-    log.run(1, Open(id("a"), BODY, None));
+    log.run(1, Open(id("a"), BODY, None, None));
     log.run(1, swap(id("a"), None, &Owner { is_sampled, ..owner(1, 1) }));
     log.run(1, close(id("a"), true));
     log
 }
 
 fn is_kept(log: &Log) -> bool {
-    log.copy().run(1, Open(id("a"), BODY, None)).unwrap() != Outcome::Owner(None)
+    log.copy().run(1, Open(id("a"), BODY, None, None)).unwrap() != Outcome::Owner(None)
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn only_a_sampled_answer_is_kept_and_not_for_ever() {
         let mut log = with_an_answer(is_sampled);
         for _ in 0..GRACE_MAX.as_secs() / 10 {
             log.pass(seconds(10));
-            log.run(1, Renew(0, None, None));
+            log.run(1, Renew(0, None, None, None));
         }
         assert_eq!(is_kept(&log), is_sampled.is_some());
         log.pass(seconds(61));
@@ -49,9 +49,9 @@ fn neither_a_cancel_nor_a_crowded_table_has_any_grace() {
 fn under_earlier_rules_no_trace_of_it_is_left() {
     let [new, old] = [Some(true), None].map(|is_sampled| {
         let mut log = with_an_answer(is_sampled);
-        log.run(1, Renew(0, None, Some(vec![id("a").key])));
+        log.run(1, Renew(0, None, Some(vec![id("a").key]), None));
         log.settings.rules = 3;
-        log.run(1, Renew(0, None, Some(vec![id("a").key])));
+        log.run(1, Renew(0, None, Some(vec![id("a").key]), None));
         log
     });
     assert_eq!(new.chunks(), old.chunks());

@@ -66,7 +66,7 @@ impl Model {
             maker.filter(|it| !self.announced.contains(it)).map(|it| self.leases[&it.0])
         };
         match command {
-            Command::Open(id, body, _) => {
+            Command::Open(id, body, ..) => {
                 let is_unseen = maker_ends_at(id).is_some_and(|end| now < end + MINUTE);
                 let record = self.records.entry(id.key).or_default();
                 let is_unseen = is_unseen && body.is_some() && record.owner.is_none();
@@ -152,13 +152,13 @@ impl Draws {
         let count = self.one_of(&[1, 2]);
         let expected = (count > 1).then(|| owner(self.one_of(&GATEWAYS), self.one_of(&[1, 2])));
         match self.below(if reports { 120 } else { 100 }) {
-            0..30 => Command::Open(id, body, None),
+            0..30 => Command::Open(id, body, None, None),
             30..50 => swap(id, expected.as_ref(), &owner(gateway, count)),
             50..75 => close(id, count == 1),
             75..78 => Command::Cancel(id, None, None),
             78..82 => Command::Announce(self.one_of(&[6, 70])),
             82 if count == 1 => Command::Release(lease(gateway % 3 + 1)),
-            82..100 => Command::Renew(0, None, None),
+            82..100 => Command::Renew(0, None, None, None),
             _ => Command::Report(Box::new(Report {
                 id,
                 body,
@@ -167,6 +167,7 @@ impl Draws {
                 lasts: self.one_of(&[None, Some(seconds(30))]),
                 is_new: id.made_up.is_some(),
                 is_vouched: None,
+                needs_heir: None,
             })),
         }
     }

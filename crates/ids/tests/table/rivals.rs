@@ -69,6 +69,19 @@ fn ids_are_refused_until_a_minute_after_the_last_gateway_of_the_old_list() {
 }
 
 #[test]
+fn so_they_are_by_gateways_that_have_started_since() {
+    let mut fleet = with_a_stranded_gateway();
+    fleet.pass(ms(100));
+    [1, 0].into_iter().for_each(|it| fleet.start(it));
+    fleet.order(Order::Confirm { none_lost: false });
+    for (time, refusal) in [(60, Some(Error::TwoTables)), (2, None)] {
+        fleet.pass(seconds(time));
+        let now = fleet.now;
+        assert_eq!([0, 1].map(|it| fleet.client(it).refusal(now)), [refusal; 2]);
+    }
+}
+
+#[test]
 fn ids_are_served_as_soon_as_a_stranded_gateway_has_restored_its_own() {
     let mut fleet = with_a_stranded_gateway();
     fleet.gateways[1].state = State::Linked;

@@ -219,6 +219,7 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
                     key,
                     version,
                     only_asks: None,
+                    lease: None,
                 }),
             );
             return Some(());

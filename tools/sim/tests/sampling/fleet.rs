@@ -259,8 +259,11 @@ impl Fleet {
 
     /// A new one takes its place, and no operator confirms it.
     pub fn lose_the_table(&mut self) {
+        self.replace_the_table(baton_ids::Settings::with_lease(self.table.table().status().lease));
+    }
+
+    pub fn replace_the_table(&mut self, settings: baton_ids::Settings) {
         self.break_links(|_, to| to == TABLE);
-        let settings = baton_ids::Settings::with_lease(self.table.table().status().lease);
         self.table = Group::new(self.now, table::TableId(self.next_serial()), settings);
     }
 

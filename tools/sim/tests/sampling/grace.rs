@@ -199,10 +199,174 @@ fn a_drain_does_not_wait_for_an_answer_that_has_only_grace_left() {
     assert!(fleet.gateways["g0"].is_idle());
 }
 
+#[test]
+fn a_conflict_does_not_keep_the_later_choices_of_an_earlier_answer() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.kill("g2");
+    let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+    fleet.run(66 * SECOND);
+    fleet.first_tokens("g1", &chat_of("id", TokenId(10)));
+    fleet.run(30 * SECOND);
+    let [first, second] = [chat(), second_choice()].map(|it| fleet.ask("g1", &it));
+    fleet.read_all(first).assert_failed_with("another body");
+    fleet.hang_up_after(second, 0);
+    fleet.run(36 * SECOND);
+    choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
+}
+
+#[test]
+fn a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.run(SECOND);
+    fleet.sever("g0", TABLE);
+    cancel_and_lose_the_table(&mut fleet);
+    assert_is_new(&mut fleet, &start);
+}
+
+#[test]
+fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.kill("g2");
+    fleet.whole("g0", &chat()).answer();
+    fleet.run(75 * SECOND);
+    fleet.start("g0");
+    fleet.restart_decodes();
+    fleet.whole("g1", &chat()).answer();
+}
+
+/// It was read to its end at g0 over a minute ago, and `fault` came a while after that.
+fn with_a_whole_answer(fault: fn(&mut Fleet)) -> (Fleet, Client) {
+    let mut fleet = Fleet::new(&NODES);
+    let whole = fleet.whole("g0", &chat());
+    fleet.run(2 * SECOND);
+    fault(&mut fleet);
+    fleet.run(60 * SECOND);
+    (fleet, whole)
+}
+
+#[test]
+fn a_dead_gateway_keeps_no_whole_answer_from_a_new_request() {
+    let faults: [fn(&mut Fleet); 2] = [|it| it.kill("g2"), |it| it.kill("g0")];
+    for fault in faults {
+        let (mut fleet, whole) = with_a_whole_answer(fault);
+        assert_is_new(&mut fleet, &whole);
+    }
+}
+
+#[test]
+fn a_whole_answer_is_kept_if_a_retry_may_have_been_refused() {
+    let faults: [fn(&mut Fleet); 3] =
+        [|it| it.sever("g1", TABLE), |it| it.sever("g2", TABLE), |it| it.cut_off(TABLE)];
+    for fault in faults {
+        let (mut fleet, whole) = with_a_whole_answer(fault);
+        fleet.heal();
+        fleet.run(SECOND);
+        assert_is_kept(&mut fleet, &whole);
+    }
+    let (mut fleet, whole) = with_a_whole_answer(|it| {
+        it.kill("g2");
+        it.run(10 * SECOND);
+        it.refuse("g1", &chat(), Duration::ZERO);
+    });
+    assert_is_kept(&mut fleet, &whole);
+}
+
+#[test]
+fn a_whole_answer_is_kept_if_its_end_may_have_been_lost() {
+    for is_resume in [false, true] {
+        let mut fleet = Fleet::new(&NODES);
+        let client = fleet.ask("g0", &chat());
+        let start = fleet.read(client, 10);
+        let whole = fleet.read_all(client);
+        fleet.run(if is_resume { 2 * SECOND } else { STEP });
+        fleet.kill("g0");
+        fleet.run(70 * SECOND);
+        let again = if is_resume { fleet.rest("g1", &start) } else { fleet.whole("g1", &chat()) };
+        assert_eq!(again.answer(), whole.tokens);
+    }
+}
+
+#[test]
+fn a_whole_first_choice_is_kept_with_a_later_one_that_was_cut_short() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.kill("g2");
+    let choices = [fleet.whole("g0", &chat()), fleet.first_tokens("g0", &second_choice())];
+    fleet.run(62 * SECOND);
+    choices.iter().for_each(|it| assert_is_kept(&mut fleet, it));
+}
+
+#[test]
+fn a_new_table_gets_the_latest_of_an_ids_answers() {
+    for (first, second) in [("g0", "g1"), ("g1", "g0")] {
+        for next in [chat(), chat_of("id", TokenId(10))] {
+            let mut fleet = Fleet::new(&NODES);
+            fleet.kill("g2");
+            fleet.whole(first, &chat()).answer();
+            fleet.run(62 * SECOND);
+            let start = fleet.first_tokens(second, &next);
+            lose_the_table_after_a_minute(&mut fleet);
+            assert_is_kept(&mut fleet, &start);
+        }
+    }
+}
+
+#[test]
+fn a_conflict_ends_the_later_choices_that_an_upload_has_kept() {
+    let (mut fleet, other) = (Fleet::new(&PAIR), chat_of("id", TokenId(10)));
+    let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
+    fleet.run(50 * SECOND);
+    let upload = fleet.ask_early("g1", &other);
+    fleet.whole("g1", &other).assert_failed_with("another body");
+    fleet.hang_up_after(upload, 0);
+    fleet.run(15 * SECOND);
+    fleet.first_tokens("g1", &other);
+    fleet.run(30 * SECOND);
+    let [first, second] = [chat(), second_choice()].map(|it| fleet.ask("g1", &it));
+    fleet.read_all(first).assert_failed_with("another body");
+    fleet.hang_up_after(second, 0);
+    fleet.run(36 * SECOND);
+    choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
+}
+
+#[test]
+fn an_answer_outlives_a_new_table_that_has_a_replica_of_the_last_release() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.run(50 * SECOND);
+    let settings = baton_ids::Settings::with_lease(600 * SECOND);
+    fleet.replace_the_table(baton_ids::Settings { rules: 3, ..settings });
+    fleet.run(100 * SECOND);
+    fleet.restart_decodes();
+    assert_is_kept(&mut fleet, &start);
+}
+
+#[test]
+fn an_answer_outlives_a_rolling_restart_of_gateways_and_then_the_table() {
+    for wait in [SECOND, 70 * SECOND] {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.kill("g2");
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.run(wait);
+        for name in ["g0", "g1", "g0"] {
+            fleet.drain(name, SECOND);
+            fleet.start(name);
+            fleet.run(2 * SECOND);
+        }
+        fleet.lose_the_table();
+        fleet.run(63 * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+}
+
 fn cancel_and_lose_the_table(fleet: &mut Fleet) {
     fleet.run(SECOND);
     fleet.cancel("g1", &chat());
     fleet.run(SECOND);
+    lose_the_table_after_a_minute(fleet);
+}
+
+fn lose_the_table_after_a_minute(fleet: &mut Fleet) {
     fleet.cut_off(TABLE);
     fleet.run(66 * SECOND);
     fleet.lose_the_table();
@@ -224,42 +388,47 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "it got the old text")]
-    fn a_conflict_does_not_keep_the_later_choices_of_an_earlier_answer() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.kill("g2");
-        let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
-        fleet.run(66 * SECOND);
-        fleet.first_tokens("g1", &chat_of("id", TokenId(10)));
-        fleet.run(30 * SECOND);
-        let [first, second] = [chat(), second_choice()].map(|it| fleet.ask("g1", &it));
-        fleet.read_all(first).assert_failed_with("another body");
-        fleet.hang_up_after(second, 0);
-        fleet.run(36 * SECOND);
-        choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
+    #[should_panic(expected = "it got another text")]
+    fn an_answer_outlives_a_crash_of_its_gateway_and_then_the_table() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.start("g0");
+        fleet.run(2 * SECOND);
+        fleet.lose_the_table();
+        fleet.run(63 * SECOND);
+        assert_is_kept(&mut fleet, &start);
     }
 
     #[test]
     #[should_panic(expected = "it got the old text")]
-    fn a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel() {
-        let mut fleet = Fleet::new(&PAIR);
+    fn an_id_is_free_after_its_minute_though_its_answer_was_cut_short_beside_a_dead_gateway() {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.kill("g2");
         let start = fleet.first_tokens("g0", &chat());
-        fleet.run(SECOND);
-        fleet.sever("g0", TABLE);
-        cancel_and_lose_the_table(&mut fleet);
+        fleet.run(62 * SECOND);
         assert_is_new(&mut fleet, &start);
     }
 
     #[test]
-    #[should_panic(expected = "cannot be")]
-    fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.kill("g2");
-        fleet.whole("g0", &chat()).answer();
-        fleet.run(75 * SECOND);
-        fleet.start("g0");
-        fleet.restart_decodes();
-        fleet.whole("g1", &chat()).answer();
+    #[should_panic(expected = "it got the old text")]
+    fn an_id_is_free_after_its_minute_though_a_gateway_was_out_of_touch_in_it() {
+        let (mut fleet, whole) = with_a_whole_answer(|fleet| fleet.sever("g2", TABLE));
+        fleet.heal();
+        fleet.run(SECOND);
+        assert_is_new(&mut fleet, &whole);
+    }
+
+    #[test]
+    #[should_panic(expected = "it got the old text")]
+    fn a_cancelled_answer_is_not_restored_once_all_who_knew_of_the_cancel_are_lost() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.sever("g0", TABLE);
+        fleet.cancel("g1", &chat());
+        fleet.run(SECOND);
+        fleet.start("g1");
+        lose_the_table_after_a_minute(&mut fleet);
+        assert_is_new(&mut fleet, &start);
     }
 
     #[test]

@@ -241,14 +241,21 @@ fn a_stream_outlives_a_pause_of_its_decode_just_as_the_table_goes() {
     }
 }
 
+#[test]
+fn a_stream_has_one_ending_though_a_rival_and_the_table_came_and_went_in_three_seconds() {
+    lose_an_unlisted_rival(true, Duration::ZERO);
+}
+
+#[test]
+fn a_stream_does_not_go_on_once_its_rival_has_died_with_the_table_and_the_decode() {
+    forget_a_takeover(true, |fleet| {
+        fleet.kill("g1");
+        fleet.restart_decodes();
+    });
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "it had two endings")]
-    fn a_stream_has_one_ending_though_a_rival_and_the_table_came_and_went_in_three_seconds() {
-        lose_an_unlisted_rival(true, Duration::ZERO);
-    }
 
     #[test]
     #[should_panic(expected = "so this answer cannot go on")]
@@ -265,10 +272,16 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "it had two endings")]
-    fn a_stream_does_not_go_on_once_its_rival_has_died_with_the_table_and_the_decode() {
-        forget_a_takeover(true, |fleet| {
-            fleet.kill("g1");
-            fleet.restart_decodes();
-        });
+    fn a_stream_that_was_cut_off_does_not_go_on_once_every_witness_of_its_rival_has_died() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        let start = fleet.read(client, 10);
+        fleet.cut_off("g0");
+        let answer = fleet.rest("g1", &start).answer();
+        fleet.kill("g1");
+        fleet.restart_decodes();
+        fleet.lose_the_table();
+        fleet.heal();
+        assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
     }
 }

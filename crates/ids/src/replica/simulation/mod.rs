@@ -350,9 +350,10 @@ impl World {
 fn calls(table: TableId, first: u64, opens: u64) -> impl Iterator<Item = Call> {
     let lease = GATEWAY.1;
     let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
-    let open =
-        |number: u64| Command::Open(Id::new(Tenant([0; 16]), &number.to_string()), None, None);
-    let commands = [Command::Renew(0, None, None)]
+    let open = |number: u64| {
+        Command::Open(Id::new(Tenant([0; 16]), &number.to_string()), None, None, None)
+    };
+    let commands = [Command::Renew(0, None, None, None)]
         .into_iter()
         .chain((first + 1..=first + opens).map(open))
         .collect();

@@ -1,0 +1,18 @@
+# A drain took its IDs with it
+
+**Found by** an independent check of operations.
+
+**How it showed.** Sampled answers ended at a gateway, which then drained and restarted. Two of three replicas were killed and restarted. After the new table's 61 s, 6 of 6 retries got another text and a second bill, and 6 of 6 resumes failed. The decode had every log.
+
+**The cause.** Only its own gateway restores an ID that has been closed, and a log is found only through the table.
+
+**The fix.** Before it gives its lease back, a gateway sends its sampled answers' records and its tombstones to the table, newest first. The table passes each to another gateway, which restores it as its own (`client/legacy.rs`).
+
+**Options.** To ask every decode about each ID that a new table refuses would cover a crash too. But an old log on a decode proves nothing about who went on from it, so it could give a second ending.
+The table's sweep could hand on the records of any lease that has ended. That takes up to 8 s, and a field in every record. It is the lead for what is left.
+
+**The test.** `an_answer_outlives_a_rolling_restart_of_gateways_and_then_the_table`.
+
+**The cost.** One command for each sampled answer of a drain's last minute, and up to 1 s more for its exit. What does not fit in that second is not handed on. The others' memory of IDs grows by as much, within its limit.
+
+**What is left.** A gateway that is killed, or has no other, hands nothing on: `an_answer_outlives_a_crash_of_its_gateway_and_then_the_table`. Nor are the fake model's answers handed on, since their text is the same. So those can be billed twice.
