@@ -36,9 +36,9 @@ const ADDITIONS: &[(&str, &str, &str)] = &[
     ("crates/protocol/src/worker/load.rs", "pub struct Load {", "#[n(40)] pub heat: Option<f32>,"),
     ("crates/worker/src/node.rs", "let load = Load {", "heat: Some(0.5),"),
     // From a gateway to the ID table: a field that goes into its log, and a message.
-    ("crates/protocol/src/table.rs", "pub struct Batch {", "#[n(40)] pub trace: Option<u64>,"),
+    ("crates/protocol/src/table/mod.rs", "pub struct Batch {", "#[n(40)] pub trace: Option<u64>,"),
     ("crates/ids/src/client/session.rs", "Batch { lease,", "trace: Some(1),"),
-    ("crates/protocol/src/table.rs", "pub enum Call {", "#[n(900)] Hint(#[n(0)] u64),"),
+    ("crates/protocol/src/table/mod.rs", "pub enum Call {", "#[n(900)] Hint(#[n(0)] u64),"),
     (
         "crates/ids/src/client/links.rs",
         "self.send(ordinal, Call::Hello(self.lease));",
