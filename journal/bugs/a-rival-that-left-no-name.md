@@ -9,7 +9,7 @@
 **The fix.** A gateway that asks another for a log gives its lease, which joins the roster. A rival that is known only from the decode may be anybody, so the roster does not clear it.
 And a gateway that was paused as the table went assumes a rival, if a gateway may have been lost too and its decode cannot vouch for it. A pause is just what makes clients resume elsewhere.
 
-**A wrong guess.** The first rule also doubted an answer that had its whole log. That has no stream to echo behind, so it waited for ever to leave a holder that had restarted. Fresh seeds found it.
+**A wrong guess.** A gateway's start first counted as a pause. Fresh seeds then showed an older bug: an answer in doubt that had its whole log waited for ever to leave a holder that had restarted, since it has no stream to echo behind. It now waits for about two minutes, and then ends with an error (`an_ended_answer_does_not_wait_for_ever_for_a_proof_that_no_stream_can_give`).
 
 **The tests.** `a_stream_has_one_ending_though_a_rival_and_the_table_came_and_went_in_three_seconds` and `a_stream_does_not_go_on_once_its_rival_has_died_with_the_table_and_the_decode`.
 

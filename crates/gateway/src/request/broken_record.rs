@@ -12,6 +12,7 @@ use baton_protocol::table::Version;
 use baton_protocol::{AttemptId, Call, Priority, StreamId, mix};
 
 use super::home::Home;
+use super::recovery::SWAP_WAIT_MAX;
 use super::swaps::Shared;
 use super::{Context, Hold, Request, State, Stream, Taker};
 use crate::Error;
@@ -109,7 +110,14 @@ impl Request {
 
     /// Its home, if that has yet to give the proof without which a swap would end the answer.
     pub(super) fn home_with_proof(&self, context: &Context) -> Option<Home> {
-        self.details.home.filter(|_| self.takeover.may_deliver() && self.needs_proof(context))
+        let home =
+            self.details.home.filter(|_| self.takeover.may_deliver() && self.needs_proof(context));
+        // An answer that has its whole log cannot ask. It waits a while for its holder, which needs no swap.
+        home.filter(|_| {
+            !matches!(self.state, State::Finished)
+                || context.now
+                    < context.ids.unbroken_since(self.key()).saturating_add(2 * SWAP_WAIT_MAX)
+        })
     }
 
     pub(super) fn needs_proof(&self, context: &Context) -> bool {
@@ -119,7 +127,6 @@ impl Request {
             Some(Taker::Listed) => has_lost_a_gateway,
             // It may be newer than the roster.
             Some(Taker::Adopting | Taker::Unknown) => true,
-            None if self.log().finish.is_some() => false,
             // Clients leave a gateway that stands still, and word of that may have died with the decode.
             None => has_lost_a_gateway && ids.has_slept_through_a_loss_since(swaps.sole_at),
         };

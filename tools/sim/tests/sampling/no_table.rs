@@ -254,6 +254,23 @@ fn a_stream_does_not_go_on_once_its_rival_has_died_with_the_table_and_the_decode
     });
 }
 
+#[test]
+fn an_ended_answer_does_not_wait_for_ever_for_a_proof_that_no_stream_can_give() {
+    let mut fleet = Fleet::new(&["g0@a", "g1@b", "p0@b", "d0@a"]);
+    let client = fleet.ask("g0@a", &chat());
+    fleet.read(client, 10);
+    let paused = fleet.gateways.remove_entry("g0@a");
+    fleet.run(SECOND);
+    fleet.gateways.extend(paused);
+    fleet.stalled.extend([("g0@a", TABLE), ("g0@a", "g1@b")]);
+    fleet.run(3 * SECOND);
+    fleet.lose_the_table();
+    fleet.start("g1@b");
+    fleet.heal();
+    fleet.run(60 * SECOND);
+    fleet.read_all(client);
+}
+
 mod known_issues {
     use super::*;
 
