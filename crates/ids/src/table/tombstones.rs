@@ -20,7 +20,7 @@ impl Table {
             let Some((tenant, Some(owner))) = record.map(|it| (it.tenant, it.owner.clone())) else {
                 continue;
             };
-            let id = Id { tenant, key: key.of_tombstone(owner.first_stream()), made_up: None };
+            let id = Id { tenant, key: owner.tombstone(key), made_up: None };
             let told = BTreeSet::from([lease, owner.version.lease]);
             let reply = Reply::Remember(Box::new(Report {
                 owner: Some(owner),
@@ -56,6 +56,6 @@ impl Table {
     }
 
     pub(super) fn is_buried(&self, key: RequestKey, owner: &Owner) -> bool {
-        self.records.get(self.times.now, key.of_tombstone(owner.first_stream())).is_some()
+        self.records.get(self.times.now, owner.tombstone(key)).is_some()
     }
 }

@@ -190,6 +190,11 @@ impl Owner {
     pub fn first_stream(&self) -> StreamId {
         self.began_on.unwrap_or(self.stream)
     }
+
+    /// The key of its answer's tombstone, if that is the key of the request.
+    pub fn tombstone(&self, key: RequestKey) -> RequestKey {
+        RequestKey(digest("tombstone", [&key.0, &self.first_stream().0.to_le_bytes()]))
+    }
 }
 
 /// The streams of a deterministic answer that may have gone further than its owner's.
