@@ -25,8 +25,8 @@ pub struct Args {
     #[command(flatten)]
     access: TableAccess,
 
-    /// Even if no lease has that name, every other gateway is silent too, or something that
-    /// cannot be identified has its port.
+    /// Even if no lease has that name, every other gateway is silent too, its address cannot be
+    /// looked up, or something that cannot be identified has its port.
     // Ends a lease where nothing can show that its gateway is gone; that gain was not measured.
     // Off, since to retire one that still runs makes a cancel's 200 false. Turn it on once you have
     // seen that its process has ended. See journal/bugs/a-way-out-for-the-operator.md.
@@ -110,7 +110,11 @@ async fn check_address(
             "something answers at {address}, which may be {name} with another secret: end that \
              process, or say --force if it is another program"
         ),
-        Presence::Paused | Presence::Stranger | Presence::Absent => Ok(()),
+        Presence::Unknown if !force => bail!(
+            "{address} cannot be looked up from here, so {name} may still run: say --force if it is \
+             switched off"
+        ),
+        Presence::Paused | Presence::Stranger | Presence::Unknown | Presence::Absent => Ok(()),
     }
 }
 

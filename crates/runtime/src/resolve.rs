@@ -45,6 +45,11 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
     TcpStream::connect(&*resolve(address, look_up).await?).await
 }
 
+/// Whether `address` is an IP address, or a name that has one now.
+pub async fn resolves(address: &str) -> bool {
+    resolve(address, look_up).await.is_ok_and(|it| !it.is_empty())
+}
+
 /// The answer may be stale, so it is only for a caller whose handshake proves who is there.
 pub(crate) async fn resolve_node(address: &str) -> io::Result<Vec<SocketAddr>> {
     resolve(address, look_up_or_recall).await

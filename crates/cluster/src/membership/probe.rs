@@ -16,12 +16,22 @@ pub enum Presence {
     Paused,
     /// Something answers and fails the handshake, as the node would with another secret or release.
     Stranger,
+    /// Its name could not be looked up, so nothing was dialled.
+    Unknown,
     /// Nothing takes a connection, which a firewall can cause too.
     Absent,
 }
 
 /// A node answers only a dial for its own `purpose`.
 pub async fn probe(address: &str, secret: &Secret, purpose: Purpose) -> Presence {
+    let is_resolved = timeout(PROBE_TIMEOUT, baton_runtime::resolves(address));
+    match tokio::join!(dial(address, secret, purpose), is_resolved) {
+        (Presence::Absent, Ok(false) | Err(_)) => Presence::Unknown,
+        (presence, _) => presence,
+    }
+}
+
+async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> Presence {
     let (dial, connect) = (net::dial(address, secret, purpose), baton_runtime::connect(address));
     match tokio::join!(timeout(PROBE_TIMEOUT, dial), timeout(PROBE_TIMEOUT, connect)) {
         (Ok(Ok(_)), _) => Presence::Answers,
@@ -36,6 +46,16 @@ mod tests {
     use std::future::pending;
 
     use super::*;
+
+    /// No resolver can be asked for a label so long.
+    #[tokio::test]
+    async fn a_name_that_cannot_be_looked_up_is_not_taken_for_absent() {
+        let address = format!("{}.invalid:1", "a".repeat(300));
+        assert_ne!(
+            probe(&address, &Secret::new("secret"), Purpose::Calls(1)).await,
+            Presence::Absent
+        );
+    }
 
     #[tokio::test]
     async fn a_node_with_another_secret_is_not_taken_for_absent() {
