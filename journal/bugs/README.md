@@ -406,6 +406,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The limit and the bill are two counts](the-limit-and-the-bill-are-two-counts.md)
 - [One count for the bill and the limit](one-count-for-the-bill-and-the-limit.md)
 - [A retry under the answer's `id` was billed twice](a-retry-under-the-answers-id-was-billed-twice.md)
+- [Pings on ever new connections made cancels late](pings-on-new-connections-made-cancels-late.md)
 - [Half a key after a restart](half-a-key-after-a-restart.md)
 - [curl hung after an early refusal over HTTP/2](curl-hung-after-an-early-refusal.md)
 - [A tenant's uploads for one model kept out its requests for another](uploads-for-one-model-kept-out-another.md)

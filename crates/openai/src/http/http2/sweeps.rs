@@ -31,6 +31,8 @@ pub(super) struct Sweeps {
     is_long_data: bool,
     /// The highest that has been begun.
     pub(super) last_stream: u32,
+    /// How many heads have come.
+    pub(super) frames: u64,
     paid_until: Option<Instant>,
 }
 
@@ -42,6 +44,7 @@ impl Sweeps {
             is_in_headers: false,
             is_long_data: false,
             last_stream: 0,
+            frames: 0,
             paid_until: None,
         }
     }
@@ -58,6 +61,7 @@ impl Sweeps {
                 self.is_in_headers = HEADER_KINDS.contains(&kind) && flags & END_HEADERS == 0;
                 self.is_long_data = kind == DATA && self.skipped_bytes >= LONG_DATA_BYTES_MIN;
                 self.head.clear();
+                self.frames += 1;
                 if HEADER_KINDS.contains(&kind) {
                     self.last_stream = self.last_stream.max(stream_of(head));
                 }

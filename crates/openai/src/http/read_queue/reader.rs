@@ -100,6 +100,17 @@ impl Reader {
         }
     }
 
+    /// Whether it still reads with no turn.
+    pub(in crate::http) fn is_new(&self) -> bool {
+        self.0.state.lock().free_reads > 0
+    }
+
+    /// It has read enough to say whose it is.
+    pub(in crate::http) fn end_free_reads(&self) {
+        let free_reads = &mut self.0.state.lock().free_reads;
+        *free_reads = (*free_reads).min(1);
+    }
+
     /// Ready if the connection may take a little more from its client. Only its own task may ask.
     pub(in crate::http) fn poll_turn(&self, context: &mut Context<'_>) -> Poll<()> {
         let state = &mut *self.0.state.lock();
