@@ -275,6 +275,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The gateway trusted a grammar that had not held the answer](a-grammar-that-was-trusted.md)
 - [More valid values that a grammar forbade](more-values-that-a-grammar-forbade.md)
 - [A budget for thinking wrote into the answer](a-budget-wrote-into-the-answer.md)
+- [A paused vLLM barred innocent requests](a-paused-vllm-barred-innocent-requests.md)
+- [The bill had other cached tokens than the answer](choices-were-billed-other-cached-tokens.md)
 - [`baton usage` was slow, brittle, and short after a kill](faults-of-the-usage-sum.md)
 - [Fields that were silently ignored](fields-that-were-ignored.md)
 - [Half a key in a new file, and comments that were keys](half-a-key-in-a-new-file.md)

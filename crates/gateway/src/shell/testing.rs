@@ -6,11 +6,11 @@ use std::time::Duration;
 use baton_ids::Client;
 use baton_ids::testing::Group;
 use baton_protocol::table::{Call, LeaseId, Lessee, Reply};
-use baton_protocol::{CallerId, Member, RequestKey, Role, TtftObjective};
+use baton_protocol::{BodyDigest, CallerId, Member, RequestKey, Role, TtftObjective};
 use baton_runtime::{Driver, Mutex, Secret};
 
 use super::{GatewayShell, start};
-use crate::{ClientId, Gateway, Update};
+use crate::{ClientId, Cursor, Gateway, Update};
 
 const GATEWAY: CallerId = CallerId(0);
 
@@ -61,4 +61,11 @@ impl LoneGateway {
             .poll_replies()
             .any(|(_, reply)| matches!(reply, Reply::LookedUp(it, ..) if it == [(0, true)]))
     }
+}
+
+/// The start of an answer whose prompt had so many tokens in a cache.
+pub fn start_with_cached(tokens: u32) -> Update {
+    let mut cursor = Cursor::start(RequestKey([1; 16]), BodyDigest([2; 16]));
+    cursor.beginning.cached_tokens = tokens;
+    Update::Start(cursor)
 }

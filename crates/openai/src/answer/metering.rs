@@ -41,7 +41,7 @@ impl Metering {
         let span = |renderer: &Renderer| {
             let cursor = renderer.cursor.as_ref().filter(|_| !renderer.has_failed())?;
             let choice = renderer.parsing.as_ref().map_or(0, |it| it.choice());
-            if choice == 0 {
+            if choice == 0 && self.needs_name {
                 meter.iter_mut().for_each(|it| it.set_origin(cursor.origin()));
             }
             let to = cursor.place();
@@ -65,14 +65,20 @@ impl Answer {
     }
 
     /// Names the answer by its first choice, which is in front until something has been rendered.
+    /// As in its `usage`, its prompt is cached only as far as every choice found it so.
     /// Pending while another choice could be written before it has a name.
     pub(super) fn meter_origin(&mut self, context: &Context<'_>) -> Poll<()> {
         let Some(Metering { tally, needs_name: needs_name @ true, .. }) = &mut self.meter else {
             return Poll::Ready(());
         };
         let origin = |unread: &Unread| unread.start.as_deref().map(Cursor::origin);
-        self.subscription.poll_permit(context, origin).map(|origin| {
-            tally.lock().meter.iter_mut().for_each(|it| it.set_origin(origin));
+        self.subscription.poll_permit(context, origin).map(|mut first| {
+            for (other, _) in self.others.iter().flat_map(|it| &it.0) {
+                if let Poll::Ready(other) = other.poll_permit(context, origin) {
+                    first.cached_tokens = first.cached_tokens.min(other.cached_tokens);
+                }
+            }
+            tally.lock().meter.iter_mut().for_each(|it| it.set_origin(first));
             *needs_name = false;
         })
     }
@@ -106,6 +112,7 @@ mod tests {
     use std::time::Duration;
 
     use baton_gateway::shell::WriteFence;
+    use baton_gateway::shell::testing::start_with_cached;
     use baton_gateway::{ClientId, Update};
     use baton_protocol::{BodyDigest, RequestKey, TokenId};
     use baton_usage::{Request, UsageLog};
@@ -130,6 +137,13 @@ mod tests {
         (Meter::new(&log, request), log, file)
     }
 
+    async fn last_line(log: &UsageLog, file: &NamedTempFile) -> String {
+        while log.lines_waiting() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        std::fs::read_to_string(file).unwrap().lines().last().unwrap().into()
+    }
+
     #[tokio::test]
     async fn choices_that_are_catching_up_have_their_status_and_only_their_tokens_wait_for_a_name()
     {
@@ -151,6 +165,26 @@ mod tests {
         timeout(Duration::from_secs(10), ready).await.unwrap();
     }
 
+    #[tokio::test]
+    async fn a_prompt_is_billed_as_cached_only_as_far_as_every_choice_found_it_so() {
+        let (meter, log, file) = meter(2);
+        let (mut feed, mut answer) =
+            Feed::with_choices(2, Some(meter), WriteFence::default()).await;
+        for (client, cached) in [(ClientId(0), 32), (ClientId(1), 16)] {
+            feed.gateway.tell(client, start_with_cached(cached));
+            feed.gateway.tell(client, Update::Tokens(smallvec![TokenId(0)]));
+        }
+        answer.status().await.unwrap();
+        poll_fn(|context| answer.poll_ready(context)).await;
+        answer.render(&mut Vec::new());
+        answer.receipt(true).unwrap().hand_over();
+        feed.socket.flush().await.unwrap();
+
+        drop((feed, answer));
+        let line = last_line(&log, &file).await;
+        assert!(line.contains(r#""cached_tokens":16"#), "{line}");
+    }
+
     /// A piece that found the socket full is taken only after those that hyper has buffered behind it.
     #[tokio::test]
     async fn a_receipt_that_comes_after_a_later_one_takes_no_token_off_the_bill() {
@@ -169,11 +203,8 @@ mod tests {
         feed.socket.flush().await.unwrap();
 
         drop((feed, content));
-        while log.lines_waiting() > 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        let lines = std::fs::read_to_string(&file).unwrap();
-        assert!(lines.lines().last().unwrap().contains(r#""spans":[[0,3]]"#), "{lines}");
+        let line = last_line(&log, &file).await;
+        assert!(line.contains(r#""spans":[[0,3]]"#), "{line}");
     }
 
     #[tokio::test]

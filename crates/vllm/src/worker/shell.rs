@@ -73,9 +73,7 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
     let (vllm, role) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.role));
     let mut has_served = false;
     loop {
-        while !is_healthy(&vllm).await {
-            sleep(POLL_INTERVAL).await;
-        }
+        wait_for_health(&vllm, &driver).await;
         let Some(met) = meet(&vllm, role).await else { continue };
         let (engine, description) = match met {
             Ok(found) => found,
@@ -94,6 +92,9 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
         let unreached = unreached_nic(&sidecars).await;
         tracing::info!(model = %engine.identity, "vLLM is ready");
         driver.with(|shell, _| {
+            if shell.engine_pid != Some(description.pid) {
+                shell.worker.engine_is_another();
+            }
             (shell.engine_pid, shell.sidecars) = (Some(description.pid), sidecars.clone());
             shell.callers.set_unreached_nic(unreached.clone());
             shell.worker.engine_found(engine);
@@ -115,7 +116,10 @@ async fn follow(
         let ((), is_same_sidecar) = tokio::join!(sleep(POLL_INTERVAL), look);
         if !is_same_sidecar && is_replaced(&vllm, known).await {
             tracing::warn!(%vllm, "vLLM has restarted");
-            return driver.with(|shell, now| shell.worker.engine_lost(now));
+            return driver.with(|shell, now| {
+                shell.worker.engine_is_another();
+                shell.worker.engine_lost(now);
+            });
         }
         if unreached.is_some() {
             unreached = unreached_nic(&sidecars).await;
@@ -150,9 +154,26 @@ async fn meet(vllm: &Server, role: Role) -> Option<io::Result<(Engine, Descripti
     }
 }
 
+/// In a container, a new vLLM may have the last one's process id. But a paused one refuses no call.
+async fn wait_for_health(vllm: &Server, driver: &Driver<WorkerShell>) {
+    loop {
+        match health(vllm).await {
+            Some(true) => return,
+            Some(false) => driver.with(|shell, _| shell.worker.engine_is_another()),
+            None => {}
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 async fn is_healthy(vllm: &Server) -> bool {
-    let answer = timeout(POLL_WAIT_MAX, vllm.call("/health", None)).await;
-    matches!(answer, Ok(Ok((status, _))) if status.is_success())
+    health(vllm).await == Some(true)
+}
+
+/// `None` if it is silent.
+async fn health(vllm: &Server) -> Option<bool> {
+    let answer = timeout(POLL_WAIT_MAX, vllm.call("/health", None)).await.ok()?;
+    Some(answer.is_ok_and(|(status, _)| status.is_success()))
 }
 
 /// Returns whether the process that answered last time has answered again.

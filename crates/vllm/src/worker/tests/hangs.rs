@@ -40,6 +40,21 @@ fn nobody_stays_blamed_once_vllm_has_spoken_again() {
     }
 }
 
+#[test]
+fn nobody_stays_blamed_by_a_vllm_that_was_only_paused_for_long() {
+    for (is_seen_to_hang, has_lived) in [(true, true), (false, true), (true, false)] {
+        let mut worker = greeted(streaming());
+        assert!(!is_seen_to_hang || blames(&mut worker, 0, 5000));
+        worker.engine_died(ms(10_000));
+        if !has_lived {
+            worker.engine_is_another();
+        }
+        worker.engine_found(engine(8, Role::Decode));
+        let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
+        assert_eq!(actions(&mut worker).iter().any(is_cleared), has_lived);
+    }
+}
+
 /// It takes 140 ms at the pace that was measured at the start, and would be failed after 60.
 #[test]
 fn a_prompt_that_would_be_failed_is_refused_until_vllm_proves_quicker() {
