@@ -3,6 +3,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+import grounds
 from model import WIDTH
 
 PERIOD = 10  # The most that may pass between two lines, and so the most that a killed gateway may lose.
@@ -84,7 +85,7 @@ class Bills:
             return entry.outcome == (c.code or "ok") and 0 <= end - got <= slack * (not c.is_done)
         is_in_step = (c.texts and not c.paused and len(judge.by_id[c.key]) == 1 and judge.fleet.profile != "instant"
                       and not judge.near(c.end, c.end + 1, 3) and not judge.is_stalled(c.end - 1, c.end + 1))
-        return got <= end <= (got + UNREAD if is_in_step else c.answer.limit)
+        return got <= end <= (got if not grounds.UNREAD_TOKENS else got + UNREAD if is_in_step else c.answer.limit)
 
     def compare(self, conns, entries):
         """U1, U2 and U3, for one request at one gateway."""
@@ -120,13 +121,13 @@ class Bills:
         for (_, answer), requests in by_answer.items():
             self.check("U4", len(requests) == 1, 0, lambda: f"{requests} share the answer {answer}")
         for a, b in (pair for entries in by_id.values() for pair in itertools.pairwise(entries)):
-            if b.lines[0].at < a.at + 59:
+            if b.lines[0].at < a.at + 59 or b.spans[0][0]:
                 self.check("U4", a.answer == b.answer, b.lines[0].at,
                            lambda: f"{a.id} is billed twice: as {a.answer} {a.spans} at {a.gateway} until {a.at:.3f}, and as {b.answer} {b.spans} at {b.gateway}")
 
     def sums(self, bill):
-        """U5. Attempts may find different parts of a prompt cached, and the rule does not say which counts."""
-        answers, wanted = defaultdict(list), defaultdict(Counter)
+        """U5. Attempts may find different parts of a prompt cached, and any one of them may count."""
+        answers, wanted, cached = defaultdict(list), defaultdict(Counter), defaultdict(list)
         joined, latest = {}, {}
         for entry in sorted(self.entries, key=lambda entry: entry.lines[0].at):
             name, request = (entry.tenant, entry.answer), (entry.tenant, entry.id, entry.prompt_tokens)
@@ -139,6 +140,7 @@ class Bills:
             # A resume proves the tokens before it, though a kill has lost their line.
             proven = max(entry.spans[0][1] for entry in entries) - distinct
             wanted[first.tenant, first.model, first.kind].update(requests=1, prompt_tokens=first.prompt_tokens, answer_tokens=written + proven, replayed_tokens=written - distinct)
+            cached[first.tenant, first.model, first.kind].append([entry.cached_tokens for entry in entries])
         whole, parts = defaultdict(Counter), defaultdict(Counter)
         for totals, rows in ((whole, bill.rows), (parts, itertools.chain(*bill.periods))):
             for row in rows:
@@ -146,5 +148,7 @@ class Bills:
         self.check("U5", not bill.errors, 0, lambda: f"baton usage failed: {bill.errors[0]}")
         for key in {*wanted, *whole}:
             self.check("U5", all(whole[key][name] == wanted[key][name] for name in SUMS if name != "cached_tokens"), 0, lambda: f"{key} is billed {whole[key]}, not {wanted[key]}")
+            least, most = (sum(map(pick, cached[key])) for pick in (min, max))
+            self.check("U5", least <= whole[key]["cached_tokens"] <= most, 0, lambda: f"{key} is billed {whole[key]}, with {least} to {most} cached")
             self.check("U5", whole[key] == parts[key], 0, lambda: f"{key} is billed {whole[key]} in all, but {parts[key]} in two periods")
         self.check("T5", not bill.leaks, 0, lambda: f"the usage log has {bill.leaks[0]}")

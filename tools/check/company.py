@@ -38,12 +38,19 @@ class Company:
             return "N3"
 
     def has_lost_its_version(self, c):
-        """Had the weights that began this answer no pair of workers left? Those that are only paused or cut off still count."""
-        lives = [self.judge.life(node, c.over - 1) for node, model in self.fleet.models.items() if model == c.model]
-        left = lambda seed: [self.fleet.nodes[life.node] for life in lives if life and life.seed == seed and not self.judge.is_leaving(life.node, c.over - 1, c.over)]
-        versions = self.judge.answers[c.body]
-        is_gone = lambda seed: len(left(seed) if "elastic" in self.fleet.flags else set(left(seed))) < 2
-        return len(versions) > 1 and any(is_gone(it.seed) for it in ([c.answer] if c.texts else versions))
+        """Had the weights that began this answer lost a stage?"""
+        return len(self.judge.answers[c.body]) > 1 and not all(self.judge.have_both_stages(self.running(c, it)) for it in self.versions_of(c))
+
+    def versions_of(self, c: SimpleNamespace) -> list:
+        return [c.answer] if c.texts else self.judge.answers[c.body]
+
+    def workers_of(self, c: SimpleNamespace) -> set[str]:
+        return {node for node in self.judge.workers if self.fleet.models.get(node, c.model) == c.model}
+
+    def running(self, c: SimpleNamespace, version: object) -> list[str]:
+        """The workers that had those weights as it ended. Those that were only paused or cut off still count."""
+        lives = (self.judge.life(node, c.over - 1) for node in self.workers_of(c) if not self.judge.is_leaving(node, c.over - 1, c.over))
+        return [life.node for life in lives if life and (not self.fleet.models or life.seed == version.seed)]
 
     def labels(self, c):
         for model, tier in c.labels:
@@ -66,10 +73,10 @@ class Company:
         return all(abs(f.start - loss.start) < 1 and all(self.fleet.zones.get(node) == loss.zone for node in f.nodes) for f in self.judge.near(start, end))
 
     def may_lack_room(self, c: SimpleNamespace, loss: SimpleNamespace) -> bool:
-        """Are the pools full, or have its weights no pair of workers in the other zones?"""
+        """Are the pools full, or do its weights lack a stage in the other zones?"""
         lives = [self.judge.life(node, loss.start) for node, model in self.fleet.models.items() if model == c.model and self.fleet.zones[node] != loss.zone]
-        stages = {self.fleet.nodes[life.node] for life in lives if life and life.seed == c.answer.seed}
-        return bool(grounds.NO_ROOM and (getattr(self.fleet, "full", False) or self.fleet.models and len(stages) < 2))
+        left = [life.node for life in lives if life and life.seed == c.answer.seed]
+        return bool(grounds.NO_ROOM and (getattr(self.fleet, "full", False) or self.fleet.models and not self.judge.have_both_stages(left)))
 
     def lost_zone(self, loss):
         """Z3 and Z4, at the gateways of the other zones."""
@@ -139,5 +146,5 @@ class Company:
                 self.check("L1", most <= 1.2 * limit, start, lambda: f"{tenant} got {most} tokens in a minute, with a limit of {limit}")
             for c in judge.conns:
                 if c.tenant == tenant and c.is_over_limit and not getattr(self.fleet, "full", False):
-                    tokens = used(c.sent - 61, c.over + 10)
-                    self.check("L3", tokens >= 0.8 * limit, c.sent, lambda: f"{judge.name(c)} was refused, though {tenant} got only {tokens} tokens")
+                    tokens = used(c.sent - 61, c.over + 10)  # Room is kept for those that are being made.
+                    self.check("L3", tokens + c.answer.prompt_tokens >= limit, c.sent, lambda: f"{judge.name(c)} was refused, though {tenant} got only {tokens} tokens")

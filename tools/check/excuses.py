@@ -66,9 +66,34 @@ class Excuses:
     def refused_duplicate(self, twins: list[SimpleNamespace]) -> Ground | bool:
         return self.fleet.sampled and any(c.status == 503 and self.table.may_refuse(c) for c in twins) and grounds.REFUSED_DUPLICATE
 
+    def needless_refusal(self, c: SimpleNamespace) -> Ground | bool:
+        is_long = c.answer.prompt_tokens > 2 * self.fleet.pages  # An eighth of a pool.
+        return (self.began_in_a_lost_zone(c) or self.outgrew_the_last_worker(c)
+                or c.code == "busy" and is_long and self.retries_fill_the_pools(c.sent, c.over) and grounds.REFUSED_BESIDE_RETRIES)
+
+    def retries_fill_the_pools(self, start: float, end: float) -> bool:
+        """Did clients that had first asked before the fleet healed want over half of all its pages in that time?"""
+        judge = self.judge
+        retries = (c for c in judge.conns if c.sent < end and start < c.over and judge.by_id[c.key][0].sent < judge.of["healed"][0].at)
+        return sum(c.answer.prompt_tokens + len(c.texts) for c in retries) > 8 * self.fleet.pages * len(judge.workers)
+
+    def outgrew_the_last_worker(self, c: SimpleNamespace) -> Ground | bool:
+        """Had its weights only one worker left, whose pool cannot hold it twice?"""
+        is_large = 2 * (c.answer.prompt_tokens + c.answer.limit) > 16 * (self.fleet.pages - 2)
+        is_alone = lambda version: len(self.judge.company.running(c, version)) == 1
+        return c.code == "unavailable" and is_large and any(map(is_alone, self.judge.company.versions_of(c))) and grounds.LAST_WORKER
+
     def read_on_in_a_lost_zone(self, c: SimpleNamespace, loss: SimpleNamespace, late: float) -> Ground | bool:
         """Is a resume late by no more than it takes to make those tokens again?"""
         return bool(c.after) and not self.fleet.sampled and 0 < late <= STEP * self.read_on(c, loss) and grounds.GENERATED_AGAIN
+
+    def lost_its_log(self, c: SimpleNamespace, late: float) -> Ground | bool:
+        """Had faults struck both a worker and the gateway that had its tokens, and is it late by no more than it takes to make them again?"""
+        earlier = [o for o in self.judge.twins(c) if o.conn < c.conn and o.texts]
+        if self.fleet.sampled or not earlier or late > STEP * c.start / WIDTH:
+            return False
+        struck = {node for f in self.judge.near(earlier[0].sent, c.head, 0) if f.kind in ("kill", "power", "freeze", "drain", "cut") for node in f.all}
+        return bool(struck & self.judge.workers) and earlier[-1].gateway in struck and grounds.GENERATED_AGAIN
 
     def began_in_a_lost_zone(self, c: SimpleNamespace) -> Ground | bool:
         """Did this sampled answer begin with no other zone in reach, in a zone that is still cut off?"""

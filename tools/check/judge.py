@@ -4,6 +4,7 @@ import json
 import math
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from types import SimpleNamespace
 
 import grounds
@@ -194,6 +195,10 @@ class Judge:
     def deaths(self, start, end, names=None):
         return [life for name in names or self.gateways for life in self.lives[name] if start - 0.05 <= life.end <= end]
 
+    def have_both_stages(self, workers: Iterable[str]) -> bool:
+        """One elastic worker does both. Those of a real engine keep their roles."""
+        return len({self.fleet.nodes[name] for name in workers}) >= (1 if "elastic" in self.fleet.flags and not self.fleet.sampled else 2)
+
     def is_of_the_list(self, f):
         return f.kind == "etcd" or f.nodes == ["etcd"]
 
@@ -301,7 +306,7 @@ class Judge:
             has_died = c.life.end <= c.end + 0.05 and c.life.how != "drained" or any(f.kind == "power" and c.gateway in f.nodes for f in self.near(c.sent, c.end, 0))
             promise = "D3" if drain else "A5" if c.paused else "B1" if c.is_batch else "T2" if c.is_hog else "F2" if getattr(self.fleet, "full", False) else "F1"
             is_right = not (is_broken or c.code in REFUSALS) or has_died or self.excuses.may_fail_in_mid_answer(c, drain)
-            self.check(promise, is_right, c.over, lambda: f"{describe()} failed in mid-answer")
+            self.check(promise, is_right, c.over, lambda: f"{describe()} failed in mid-answer", lambda: self.excuses.outgrew_the_last_worker(c))
         elif drain and not is_away and (is_broken or c.status):
             is_early = c.over < drain.start + self.fleet.drain_delay - 0.1 and self.owed_by(c, drain) and not self.table.may_refuse(c)
             is_right = not is_broken and not (is_early and c.code in REFUSALS) or not (is_early or self.has_streams(c.gateway, c.sent, c.over))
@@ -316,7 +321,7 @@ class Judge:
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
                 self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
-                           lambda: self.excuses.began_in_a_lost_zone(c))
+                           lambda: self.excuses.needless_refusal(c))
 
     def refused_in_time(self, c):
         self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
@@ -329,9 +334,6 @@ class Judge:
 
     def has_streams(self, gateway, start, end):
         return any(c.gateway == gateway and c.texts and c.texts[0][0] < start and c.texts[-1][0] > end + 0.1 and not c.paused for c in self.long_conns)
-
-    def is_calm(self, c):
-        return not [f for f in self.near(c.sent, c.over) if f.kind != "overload"]
 
     def owed_by(self, c, despite=None):
         """The promise, if any, by which this request had to be served."""
@@ -356,8 +358,7 @@ class Judge:
             return "R7" if not c.id else "I1" if any(f.replicas for f in faults) else "R8"
         is_steady = all(f.kind in ("kill", "power", "freeze") and f.all <= self.workers and (f.start < c.sent - 3 and f.end > end + 1 or f.end < c.sent - 3) for f in faults)
         lost = {node for f in faults if f.end > c.sent for node in f.nodes}
-        left = [self.fleet.nodes[name] for name in self.workers - lost]
-        if is_steady and len(left) >= 2 and ("elastic" in self.fleet.flags or len(set(left)) == 2):
+        if is_steady and self.have_both_stages(self.company.workers_of(c) - lost):
             return "F10"
 
     def timing(self, c):
@@ -370,7 +371,8 @@ class Judge:
             self.in_time("P5", c.sent, limit, c.head or c.over, lambda: f"{self.name(c)} had no token or error for {(c.head or c.over) - c.sent:.3f} s")
             first = c.events[0][0] if c.events else c.over
             if c.status == 200 and not c.answer.stops:
-                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s")
+                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s",
+                             lambda: self.excuses.lost_its_log(c, first - limit))
 
     def pauses(self, c):
         if not c.is_stream or not c.texts or c.paused or c.answer.stops:
@@ -396,7 +398,7 @@ class Judge:
             elif faults and all(self.spares_workers_of(f, c.gateway) and f.replicas for f in faults) and len(self.by_id[c.key]) == 1:
                 self.in_time("I1", a, a + 0.5, b, describe)
             elif not self.near(b - 0.5, b):
-                self.in_time("F4", b - 0.5, b - 0.001, b, describe)
+                self.in_time("F4", b - 0.5, b - 0.001, b, describe, lambda: self.excuses.retries_fill_the_pools(a, b) and grounds.PAUSED_BESIDE_RETRIES)
 
     def silence(self, c):
         if c.is_stream and c.status == 200 and not c.paused:
@@ -513,22 +515,19 @@ class Judge:
             self.check("P5", len(late) <= math.ceil(len(refused) / 100), refused[0].sent, lambda: f"{len(late)} of {len(refused)} were late with busy, as {self.name(late[0])}")
 
     def cached_tokens(self):
-        """T4. The last page that is said to be cached must be one that this tenant had by then sent or been sent, under this salt.
-
-        After a fault, or in a full pool, a request may find the pages of its own earlier attempt. From outside, those look like anybody's.
-        """
+        """T4. The last page that is said to be cached must be one that this tenant had by then sent or been sent, under this salt."""
         owners = defaultdict(list)
         for c in self.conns:
             if not c.is_hog:
-                # One that got no text may have been prefilled by any version of its model.
-                for state in (state for answer in ([c.answer] if c.texts else self.answers[c.body]) for state in answer.states[15::16]):
+                # Before its first token, it may have been prefilled by any version of its model.
+                for state in (state for answer in self.answers[c.body] for state in answer.states[15::16]):
                     owners[c.tenant, c.answer.body.get("cache_salt"), state].append(c)
         for c in self.conns:
-            for cached in (event[4] for event in c.events if event[1] == "usage" and not c.is_hog and self.is_calm(c)):
+            for cached in (event[4] for event in c.events if event[1] == "usage" and not c.is_hog):
                 page = cached // 16 * 16
                 is_own = page == 0 or (page <= c.answer.prompt_tokens and any(
                     o is not c and o.sent <= c.over for o in owners[c.tenant, c.answer.body.get("cache_salt"), c.answer.states[page - 1]]))
-                self.check("T4", is_own or getattr(self.fleet, "full", False) and c.tenant != "eve", c.over, lambda: f"{self.name(c)} had {cached} cached tokens that were not its tenant's")
+                self.check("T4", is_own, c.over, lambda: f"{self.name(c)} had {cached} cached tokens that were not its tenant's")
 
     def total(self, counter):
         """Over every life of every node."""

@@ -174,10 +174,10 @@ def lies_of_the_caches(judge, set_text):
     def is_first_copy(c, is_same_tenant):
         scope = lambda it: (it.tenant, it.answer.body.get("cache_salt"))
         scopes = {scope(o) for o in judge.conns if o is not c and o.sent <= c.over and o.answer.ids[:16] == c.answer.ids[:16]}
-        return judge.is_calm(c) and scopes and scope(c) not in scopes and any(tenant == c.tenant for tenant, _ in scopes) == is_same_tenant
+        return scopes and scope(c) not in scopes and any(tenant == c.tenant for tenant, _ in scopes) == is_same_tenant
 
     if judge.of["recall"] or judge.of["spared"]:
-        yield "a wrong token after a cached prefix", "P1", conn(lambda c, cached: cached > 400 and not judge.is_calm(c)), set_text(0, "xuxuxu ")
+        yield "a wrong token after a cached prefix", "P1", conn(lambda c, cached: cached > 400 and any(f.kind != "overload" for f in judge.near(c.sent, c.over))), set_text(0, "xuxuxu ")
         yield "another tenant's cached tokens", "T4", conn(lambda c, _: c.tenant == "eve" and is_first_copy(c, False)), set_cached(0.5)
     for recall in judge.of["recall"]:
         yield "host memory that adds nothing", "H1", ("type", "recall"), lambda record: record.update(conns=record["conns"][:15])
@@ -186,7 +186,7 @@ def lies_of_the_caches(judge, set_text):
     if judge.of["spared"]:
         yield "another salt's cached tokens", "T4", conn(lambda c, _: is_first_copy(c, True)), set_cached(0.5)
         is_new = lambda c: not any(o is not c and o.sent <= c.over and o.answer.ids[:c.answer.prompt_tokens - 32] == c.answer.ids[:-32] for o in judge.conns)
-        yield "cached tokens beyond an edit", "T4", conn(lambda c, cached: 0 < cached < c.answer.prompt_tokens - 500 and judge.is_calm(c) and is_new(c)), set_cached(1)
+        yield "cached tokens beyond an edit", "T4", conn(lambda c, cached: 0 < cached < c.answer.prompt_tokens - 500 and is_new(c)), set_cached(1)
         yield "a gateway that remembers nothing", "H3", ("type", "spared"), lambda record: record.update(own=0)
         yield "a stranger who is spared tokenizing", "H4", ("type", "spared"), lambda record: record.update(others=4096)
 

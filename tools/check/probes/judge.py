@@ -3,6 +3,7 @@
 import collections
 import math
 
+import grounds
 from model import Answer
 
 from .fleet import pages
@@ -42,9 +43,9 @@ STATUS = {
 }
 PROMPT_S = 0.2
 # How long after a fault has ended it may still explain an explicit error. It never excuses a token.
-AFTERMATH_S = 3
+AFTERMATH_S = 3 * bool(grounds.RECOVERING)
 # How long a gateway that is back may take to reach the table, and to close what it held.
-REUNION_S = 1
+REUNION_S = 1 * bool(grounds.RECOVERING)
 # How long a first token may take, and a later one on average.
 SILENCE_S, GAP_S = 5, 0.05
 SHARED_TOKENS_MAX = 112
@@ -112,7 +113,7 @@ def down(record, start, end, url):
 
 def running_since(record, start, end, url):
     """P2 and P5 bind a gateway that is running, so a wait that met a frozen or dead one is timed from its return."""
-    return max([start, *(math.inf if f.get("silent") else f["end"] for f in down(record, start, end, url))])
+    return max([start, *(math.inf if f.get("silent") else f["end"] for f in down(record, start, end, url) if grounds.RUNNING_GATEWAY)])
 
 
 def is_out_of_touch(record, start, end, url, holders=()):
@@ -168,7 +169,7 @@ def lost_power(call, cancels, record):
     dues = [call.ended, heard + whole_s + SILENCE_S]
     dues += [call.sent + call.timeout_ms / 1000 + PROMPT_S] if call.timeout_ms else []
     dues += [c["sent"] + PROMPT_S for c in cancels if c["status"] == 200 and c["sent"] >= call.sent]
-    return any(f.get("silent") for f in faults(record, call.sent, min(dues), call.url, ("kill",), 0))
+    return grounds.LOST_POWER and any(f.get("silent") for f in faults(record, call.sent, min(dues), call.url, ("kill",), 0))
 
 
 def ending(call, twins, cancels, record, v, has_room):
@@ -190,7 +191,7 @@ def ending(call, twins, cancels, record, v, has_room):
         "superseded": any(t is not call and t.sent <= call.ended for t in twins),
         "busy": not call.text and (not has_room or may_refuse(*span, call.url)),
         # A stream that has begun outlives every fault but the end of its own gateway's drain.
-        "unavailable": faults(*span, call.url, ("drain",), 0) if call.text else may_refuse(*span, call.url),
+        "unavailable": grounds.DRAIN_ENDS and faults(*span, call.url, ("drain",), 0) if call.text else may_refuse(*span, call.url),
         "hung": call.ending == "hung" and lost_power(call, cancels, record),
         "broken": faults(*span, call.url, ("kill",), 0.1) or not call.status and faults(*span, call.url, ("drain",), 0.1),
     }
@@ -210,13 +211,13 @@ def cancel(c, twins, record, v):
     if c["status"] == 503 and not is_out_of_touch(*span, c["url"], holders):
         v.refused_needlessly(c["sent"], c["ended"], what)
     else:
-        v.check("cancels", c["status"] in (200, 503) or c["status"] == 429 and not twins, what)
+        v.check("cancels", c["status"] in (200, 503) or c["status"] == 429 and not twins and grounds.TOO_MANY_CANCELS, what)
     heard = min(running_since(*span, c["url"]), c["ended"])
     v.timed("P2", heard, c["ended"], PROMPT_S, what)
     for call in twins if c["status"] == 200 else []:
         met = (record, call.sent, call.first or call.ended)
         if call.sent > c["ended"]:
-            if call.sent < c["sent"] + 60 and call.status:
+            if call.sent < c["ended"] + 60 and call.status:
                 detail = f"{name(call)} came {call.sent - c['ended']:.1f} s after the {what}"
                 # The loss of other gateways costs no ID, whoever has had it.
                 is_cut_off = is_out_of_touch(*met, call.url)
@@ -297,7 +298,9 @@ def judge(record, v, size=None, overloaded=False, has_room=False, is_timed=False
             ending(call, calls, cancels[key], record, v, has_room)
             first_token(call, record, v)
         if len(calls) > 1:
-            v.check("retries", any(c.ending != "superseded" for c in calls), f"every duplicate of {key} was superseded")
+            # A request that is refused must not have ended another.
+            served = [c for c in calls if c.status == 200 or c.ending not in ("busy", "unavailable")]
+            v.check("retries", not served or any(c.ending != "superseded" for c in served), f"every duplicate of {key} was superseded or refused")
     for fault in record.faults:
         if "restarted" in fault:
             v.check("up", fault["restarted"], f"not restarted at the same addresses: {fault}")

@@ -1,7 +1,7 @@
 //! When a request may be refused, a stream end or wait, or a cancel fail.
 //!
 //! Each excuse lists the words of the manual that allow it, or the known issue that it stands for. A test
-//! fails once those are gone, so an excuse goes with its issue's fix.
+//! fails once those are gone, so an excuse goes with its issue's fix. It reads those of `baton chaos` too.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -152,11 +152,17 @@ impl<'a> Excuses<'a> {
                     let gap = earlier.longest_gap;
                     let was_paused = (gap.began..gap.began + gap.length).contains(&retry.sent);
                     let last_token = if was_paused { gap.began } else { earlier.last_token };
+                    let hides_a_holder = |it: &Fault| {
+                        let gateways = (0..setup.gateways).map(ProcessId);
+                        let mut holders =
+                            gateways.filter(|&it| setup.zone_of(it) != setup.zone_of(owner));
+                        holders.any(|holder| it.parts(owner, holder))
+                    };
                     let has_a_backup = setup.zone_of(owner) != setup.zone_of(gateway)
-                        && self
+                        && !self
                             .faults_in(since..earlier.first_token.unwrap_or(since))
-                            .all(|it| it.sides().is_none())
-                        && retry.ended < last_token.max(since) + RESUMABLE
+                            .any(hides_a_holder)
+                        && retry.ended < last_token.max(since) + MEMORY
                         && self.is_only_zone_at_fault(setup.zone_of(owner), since..retry.ended);
                     !std::ptr::eq(earlier, retry)
                         && !has_a_backup
@@ -407,6 +413,9 @@ fn resumed_from<'a>(record: &'a Record, resume: &Connection) -> Option<&'a Conne
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::path::Path;
+
     use baton_lab::zones::ZoneFailure;
 
     use super::*;
@@ -434,15 +443,24 @@ mod tests {
 
     #[test]
     fn the_manual_still_says_what_each_excuse_quotes() {
-        let lines = include_str!("excuses.rs").lines();
-        let quotes = lines.filter_map(|it| it.trim().strip_prefix("/// - ")?.split_once(": \""));
-        let quotes = Vec::from_iter(quotes);
-        assert!(!quotes.is_empty());
-        for (page, words) in quotes {
-            let path = format!("{}/../../docs/{page}", env!("CARGO_MANIFEST_DIR"));
-            let (text, words) =
-                (std::fs::read_to_string(path).unwrap(), words.trim_end_matches('"'));
-            assert!(text.contains(words), "{page} no longer says {words:?}: delete its excuse");
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        for judge in ["tools/sim/src", "tools/lab/src/check", "tools/lab/src/chaos/judge"] {
+            let files = fs::read_dir(root.join(judge)).unwrap().map(|it| it.unwrap().path());
+            let files = files.filter(|it| it.is_file());
+            let source = String::from_iter(files.map(|it| fs::read_to_string(it).unwrap()));
+            let items = source
+                .lines()
+                .filter_map(|it| it.trim_start_matches([' ', '/']).strip_prefix("- "));
+            let quotes = Vec::from_iter(items.filter_map(|it| it.split_once(".md: \"")));
+            assert!(!quotes.is_empty(), "{judge}");
+            for (page, words) in quotes {
+                let text = fs::read_to_string(root.join(format!("docs/{page}.md"))).unwrap();
+                let words = words.trim_end_matches('"');
+                assert!(
+                    text.contains(words),
+                    "{page}.md no longer says {words:?}: delete its excuse in {judge}"
+                );
+            }
         }
     }
 

@@ -48,7 +48,9 @@ impl Excuses<'_> {
     }
 
     /// Until when the table may keep an ID that the gateway had in that time. It cannot free one before
-    /// it has heard of its end, which is a known issue.
+    /// it has heard of its end.
+    /// - known-issues.md: "an_id_is_free_after_its_minute_though_its_gateway_could_not_report_its_end"
+    /// - known-issues.md: "an_id_is_free_a_minute_after_its_gateway_has_died_for_good"
     fn kept_until(&self, gateway: usize, sent: Duration, ended: Duration) -> Duration {
         let ended = self.scenario.thawed(&[gateway], ended, EXCHANGE);
         let heard_by = self.reach.heard_by(ProcessId(gateway), ended);

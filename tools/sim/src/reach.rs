@@ -18,8 +18,9 @@ pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
 /// The same if no dial can have been lost: a redial, and for a replica a copy of the table.
 const RETURN: Duration = Duration::from_secs(1);
 
-/// What the loss of the leader may cost. It is about 0.1 s, but votes can be split.
-const FAILOVER: Duration = Duration::from_millis(500);
+/// What the loss of the leader may cost.
+/// - promises.md: "under 0.2 s of refusals"
+const FAILOVER: Duration = Duration::from_millis(200);
 
 /// For so long a replica waits for a commit among a majority, before it gives its table up.
 const STUCK: Duration = Duration::from_secs(10);
@@ -113,6 +114,7 @@ impl<'a> Reach<'a> {
 
     /// Whether the gateway may have stayed away from a new table for so long that, by the end of that
     /// time, the table serves an ID that only the gateway knows of.
+    /// - id-table.md: "Only the IDs of a gateway that stays away for those 61 s are forgotten"
     pub(crate) fn may_be_forgotten(&self, gateway: ProcessId, time: &Range<Duration>) -> bool {
         let Some(tenure) = self.history.tenure(gateway, time.start) else { return false };
         let is_late = |it: &Founding| {

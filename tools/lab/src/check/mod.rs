@@ -52,6 +52,7 @@ pub enum Promise {
 }
 
 /// P2 and P5 bind only a running gateway, so they are not judged on calls that met an outage.
+/// - api.md: "P2 and P5 need a running gateway"
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outage {
     pub gateway: usize,

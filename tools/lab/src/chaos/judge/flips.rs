@@ -43,6 +43,8 @@ impl Judge<'_> {
         let count_of =
             |code| records.iter().filter(|it| it.failure() == Some(Outcome::Error(code))).count();
         // A stream that has begun outlives its links. Only a request that has had no token may be refused.
+        // - promises.md: "a second failure gives `integrity`"
+        // - api.md: "gets `busy` or `unavailable`"
         self.no_failure_except(|record| {
             let is_cut_short = |it: &Connection| {
                 it.outcome == Outcome::Error(ErrorCode::Unavailable) && it.tokens > 0

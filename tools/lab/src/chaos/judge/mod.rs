@@ -24,10 +24,11 @@ use crate::{
         LinkKind, Metrics,
         metrics::{NIC_RESTARTS, SEAL_FAILURES},
     },
-    record::Cancel,
+    record::{Cancel, Record},
 };
 
-/// For the other gateways to get back in touch with one that has been thawed or replaced.
+/// For a gateway that has been thawed or replaced to get back in touch with the ID table.
+/// - promises.md: "Within 10 s after an overload or a fault, the fleet is itself again"
 const REUNION: Duration = Duration::from_secs(1);
 
 pub(super) struct Judge<'a> {
@@ -119,21 +120,28 @@ impl<'a> Judge<'a> {
     }
 
     /// P2 times a stream only after a 200, so a cancel must not get out of it with another answer.
-    /// Only a fault at a gateway or at the links to the ID table, or a slow machine, explains a
-    /// 503 or a broken connection.
+    /// A 503 or a broken connection needs a fault at a gateway that it needed, or at the ID table.
+    /// - promises.md: "It gets 503 only if the table does not answer or is new"
+    /// - promises.md: "under 0.2 s of refusals"
     fn cancels_heard(&mut self) {
-        let met_outage = |cancel: &Cancel| {
-            let outages = outages(self.history).map(|outage| outage.during);
-            outages.chain(self.flipped(LinkKind::Table)).any(|during| {
-                during.start <= cancel.answered && cancel.sent <= during.end + REUNION
-            })
+        let has_a_cause = |record: &Record, cancel: Cancel| {
+            let is_needed = |it: &Outage| {
+                it.gateway == cancel.gateway
+                    || record.connections.iter().any(|holder| holder.gateway == it.gateway)
+            };
+            let faults = outages(self.history).filter(is_needed).map(|it| it.during);
+            let faults = faults.chain(self.flipped(LinkKind::Table));
+            let zones = self.history.injected.iter().filter(|it| !it.zone.is_empty());
+            let elections = zones.map(|it| it.during.start..it.during.start + zones::ELECTION);
+            let mut causes = faults.map(|it| it.start..it.end + REUNION).chain(elections);
+            causes.any(|it| it.start <= cancel.answered && cancel.sent <= it.end)
         };
-        let cancels = || self.history.tally.records.iter().filter_map(|record| record.cancel);
-        let wrong = cancels().filter(|it| it.has_wrong_status()).count();
-        let unheard = || cancels().filter(|it| matches!(it.status, None | Some(503)));
-        let unexplained = unheard().filter(|it| !met_outage(it)).count();
+        let cancels = || self.records().filter_map(|record| Some((record, record.cancel?)));
+        let wrong = cancels().filter(|(_, it)| it.has_wrong_status()).count();
+        let unheard = || cancels().filter(|(_, it)| matches!(it.status, None | Some(503)));
+        let unexplained = unheard().filter(|&(record, it)| !has_a_cause(record, it)).count();
         let figures = format!(
-            "{} unheard, {unexplained} of them with every gateway up; {wrong} with a wrong status",
+            "{} unheard, {unexplained} of them with no cause; {wrong} with a wrong status",
             unheard().count()
         );
         self.require(

@@ -114,6 +114,7 @@ impl<'a> Judge<'a> {
     }
 
     /// A request that waited through the fault may be refused as `unavailable`, and no other may fail.
+    /// - api.md: "gets `busy` or `unavailable`"
     pub(super) fn answered_in_time(&mut self) {
         self.first_tokens_in_time();
         let during = self.fault_period();

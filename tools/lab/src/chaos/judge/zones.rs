@@ -7,8 +7,9 @@ use crate::record::{Connection, ErrorCode, Fate, Outcome, Record};
 
 const GOOD_AGAIN_SECONDS_MAX: u64 = 60;
 
-/// I1: losing a minority of the replicas costs "under 0.2 s of refusals".
-const ELECTION: Duration = Duration::from_millis(200);
+/// What the loss of a minority of the replicas may cost.
+/// - promises.md: "under 0.2 s of refusals"
+pub(super) const ELECTION: Duration = Duration::from_millis(200);
 
 impl Judge<'_> {
     pub(super) fn outlives_zone(&mut self) {
@@ -52,6 +53,7 @@ impl Judge<'_> {
 
     /// `unavailable` may refuse a request, which is judged apart, or end a stream at a gateway of the
     /// zone. Its client then asks again, and that must not fail.
+    /// - zone-failures.md: "so that they can be resumed elsewhere"
     fn no_failure_outside_the_zone(&mut self) {
         let inside = Vec::from_iter(outages(self.history).map(|it| it.gateway));
         let is_allowed = |it: &Connection| {
