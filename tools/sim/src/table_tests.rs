@@ -508,6 +508,26 @@ mod known_issues {
         assert_goes_on_after_losing_its_decode_with_the_table(Engine::Sampling);
     }
 
+    /// A lost packet holds up one way of one link for 200 ms. Each of the leader's loses two a second.
+    #[test]
+    #[should_panic(expected = "were hindered")]
+    fn a_leader_whose_links_keep_losing_packets_costs_only_a_moment() {
+        let mut scenario = Scenario::roomy(3, 2).busy(1500..9000);
+        let (leader, mut chance) = (scenario.replica(0), (0..).map(baton_model::mix));
+        for peer in scenario.setup.replicas().skip(1).chain([FIRST, SECOND]) {
+            for from_ms in (1000..9000).step_by(500) {
+                for (from, to) in [(leader, peer), (peer, leader)] {
+                    let at = from_ms + chance.next().unwrap() % 300;
+                    let (from, to) = ([from].into(), [to].into());
+                    scenario = scenario
+                        .at_leader(at..at + 200, Harm::Partition { from, to, both_ways: false });
+                }
+            }
+        }
+        let hindered = scenario.records().iter().filter(|it| is_hindered(it)).count();
+        assert_eq!(hindered, 0, "some were hindered");
+    }
+
     /// With no event id, nothing says which body the ID has, or where its stream is.
     #[test]
     #[should_panic(expected = "a retry was refused")]

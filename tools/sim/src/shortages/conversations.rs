@@ -131,3 +131,29 @@ fn a_turn_waits_for_the_worker_that_has_it_though_another_is_idle() {
     let scenario = scenario.turn(MODEST, talk, 0, 1000).turn(MODEST, at_once, 1, 10_000);
     assert_eq!(scenario.until(16_000).hits(talk), [0, 4]);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A restarted worker has an empty cache, and the fleet is sized for turns that find theirs.
+    #[test]
+    #[should_panic(expected = "turns were refused")]
+    fn no_turn_is_refused_while_workers_are_restarted_one_at_a_time() {
+        let refused = |restarts: usize| {
+            let talk = Talk { conversations: 20, tokens: 200_000, apart_ms: 4000 };
+            let mut scenario = elastic(1, 2, 4, 100_000).turn(MODEST, talk, 0, 1000);
+            for turn in 1..8 {
+                let talk = Talk { apart_ms: 150, ..talk };
+                scenario = scenario.turn(MODEST, talk, turn, 82_000 + 3000 * turn);
+            }
+            for (worker, at) in
+                scenario.setup.workers().zip(every(3000, 86_000..104_000)).take(restarts)
+            {
+                scenario = scenario.with(at..at + 1500, Harm::Drain(worker));
+            }
+            scenario.until(120_000).0.iter().filter(|it| it.fate() == Fate::Busy).count()
+        };
+        assert_eq!(refused(0), 0, "the control");
+        assert_eq!(refused(6), 0, "turns were refused");
+    }
+}

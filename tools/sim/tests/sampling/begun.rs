@@ -337,3 +337,32 @@ fn one_models_flood_does_not_drop_anothers_last_log() {
     fleet.restart_decodes();
     assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "cannot be continued")]
+    fn an_answer_with_state_outlives_its_decode_though_it_is_drawn_otherwise() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &with_state(chat()));
+        fleet.read(client, 10);
+        fleet.start(fleet.busy_decode());
+        fleet.read_all(client).answer();
+    }
+
+    #[test]
+    #[should_panic(expected = "cannot be")]
+    fn an_answer_outlives_the_loss_of_its_gateway_and_the_table_together() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        let start = fleet.read(client, 10);
+        fleet.kill("g0");
+        fleet.lose_the_table();
+        for _ in 0..62 {
+            fleet.rest("g1", &start);
+            fleet.run(SECOND);
+        }
+        fleet.rest("g1", &start).answer();
+    }
+}

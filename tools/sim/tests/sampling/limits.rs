@@ -267,3 +267,16 @@ fn the_choices_of_a_whole_answer_count_together() {
         assert_eq!([in_part, in_full], [answers_sent; 2]);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "in one minute")]
+    fn a_whole_answer_that_is_larger_than_the_limit_keeps_to_it() {
+        let mut fleet = with_limit(&LONE);
+        let client = fleet.ask("g0", &Chat { max_tokens: 2 * LIMIT as u32, ..whole(0) });
+        fleet.run(59 * SECOND);
+        assert_ne!(fleet.clients[&client].ending, Some(Ok(())), "it had all in one minute");
+    }
+}
