@@ -424,3 +424,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A late resume was billed as another answer](a-late-resume-joined-another-answer.md)
 - [A dead connection superseded its own resume](a-dead-connection-superseded-its-resume.md)
 - [An upgrade lost the last copy of a sampled answer](an-upgrade-lost-the-last-copy.md)
+- [Faults that were admitted, with no row](faults-that-had-no-row.md)

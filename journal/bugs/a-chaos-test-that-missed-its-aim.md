@@ -17,3 +17,5 @@ The traffic, the seed and the verdicts are the same.
 
 **What is left.** Beside sixteen loops, one run of six still missed, and four had requests that got `unavailable`. That second failure is the one that [18 of 30 chaos tests had on shared cores](../id-table-gaps.md#starved-replicas), and has another cause.
 The starved ID table elected a leader ten times in those six runs. Of 55 such failures, 30 came after 126 to 196 ms, which is a request's wait for the table. The rest took 2 to 6 s, as their gateway was frozen.
+
+**The cost.** On a starved machine, each freeze can last 5 s longer.

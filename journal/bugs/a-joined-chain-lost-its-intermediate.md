@@ -9,3 +9,5 @@
 **The fix.** `baton_text::pem` mends those seams, and indented lines, for every file of PEM. Counting the `BEGIN`s would also have rejected a certificate that is commented out.
 
 **The test.** `joined_files_of_pem_keep_every_block_and_a_comment_stays_one`.
+
+**The cost.** None is known.

@@ -11,3 +11,5 @@
 **The fix.** [A grace period](an-answer-expires-while-the-table-is-away.md). The gateway could instead hand its logs on as it exits, but their IDs may have been used again by then.
 
 **The tests.** `an_answer_outlives_a_gateway_that_is_paused_past_its_lease` and `an_answer_waits_for_a_client_that_hears_of_a_cut_long_after_its_end`.
+
+**The cost** is the grace period's.

@@ -10,3 +10,5 @@
 Changing the manual to hexadecimal would not have helped the keys that exist.
 
 **The test.** `random_bytes_in_base64_are_no_comment_unless_they_are_commented_out`.
+
+**The cost.** None is known.

@@ -11,3 +11,5 @@
 **The test.** `nodes_are_restarted_while_the_state_directory_is_stuck`, with a pipe in each file's place.
 
 **What is left.** `baton up` itself cannot start or exit until the disk answers, and a gateway that restarts must be able to read its list.
+
+**The cost.** None is known.

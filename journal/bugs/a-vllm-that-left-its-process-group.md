@@ -12,3 +12,5 @@
 
 **What is left.** If both are killed at once, only the kernel's signal to the group is left. A cgroup or a PID namespace would hold the rest, and needs privileges. systemd and containers have one.
 Having the next worker kill whatever has its port could kill a vLLM that is in use.
+
+**The cost.** None is known.

@@ -9,3 +9,5 @@
 **The fix.** A gateway whose namesake has also missed a renewal is advised by its address.
 
 **The test.** `a_gateway_that_has_a_namesake_is_to_be_retired_by_its_address`.
+
+**The cost.** None is known.

@@ -10,3 +10,5 @@
 Other errors still count for nothing, since the proxy's machine may only be short of ports.
 
 **The test.** `the_script_takes_no_route_for_silence_and_not_a_closed_port_or_a_slow_look_up`.
+
+**The cost.** None is known.

@@ -15,3 +15,9 @@ The figures are from one run of `tools/check/run known-issues` after those, on a
 | A pause after a prefill's crash, with large pages | 465 ms, for one request | [Its cause is still unknown](../striped-transfers.md), and nothing new was tried. It breaks only its own test's limit |
 
 A port of their own for cancels was not built. It would help only the clients that used it, and a stream's last event would still leave by its flooded thread.
+
+**How they showed.** Each made a cancel take over 200 ms, but for the closed connection and the pause. The last column has the causes.
+
+**The tests** are those of `tools/check/run known-issues`, `a_connection_outlasts_all_the_refusals_that_were_on_their_way` and `a_cancel_that_cannot_be_confirmed_is_told_in_time_behind_haproxy`. All are expected to fail.
+
+**The cost.** The two attempts have their own. Nothing else changed.

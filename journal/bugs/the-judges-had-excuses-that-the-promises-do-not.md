@@ -37,5 +37,24 @@ Fifteen scenarios were recorded once, and judged both ways. The stricter judge f
 | A resume whose client read on in a lost zone | A known issue, and only for the time that it takes to make those tokens again |
 | `is_stranded` | Every worker of the other zones must be out of reach, and the gateway's message counts for nothing |
 
-**Not done.** [The check's README](../../tools/check/README.md#what-it-does-not-check) lists what its judge still leaves out of T4, L3 and the bills. Beside most faults of workers it accepts any refusal.
-The simulator allows an election 0.5 s, where I1 says 0.2. The probes' judge, and the rest of `baton chaos`, quote nothing yet.
+## The rest
+
+The probes' judge now rests on `grounds.py` too, and the simulator's test reads the quotations of `baton chaos`.
+
+| Excuse | Now |
+|---|---|
+| A version's last elastic worker need serve nothing (F10, N2, Z4) | Deleted, but for the known issue of a pool that cannot hold a request twice |
+| T4 is not judged beside a fault, nor in full pools | Deleted. One case came up: a tenant's earlier request had been prefilled by one version and answered by the other. The judge now allows any version's pages of the same tenant and salt. That may also explain the 80 tokens that it once could not place |
+| L3 allows a refusal at 80% of the limit | At 100%, with the prompt. The recorded refusals all had over 107% |
+| U4 is judged only within 59 s | Also for any later resume |
+| Sums of `cached_tokens` are not judged | They must lie between the attempts' least and most |
+| In probes, C3's minute counts from the sending, and R2 is kept if one duplicate is superseded and the other refused | Deleted |
+| The simulator allows an election 0.5 s | 0.2 s, as I1 says |
+| It lets a sampled answer lack a backup after any cut, or 30 s after its last token | Only after a cut from another zone's gateway, or after 60 s |
+| In `baton chaos`, any gateway's outage excuses a cancel's 503 | Only that of the one that was asked or had the request, or a zone's election |
+
+Three known issues had been reported as broken promises, and are now counted under their names: a fake model's resume that is generated again (P5), and refusals and pauses while an overload's clients still fill the pools (F3, F4).
+
+**What stays.** Beside most faults of workers the check accepts any refusal, by F3's 10 s. R6 is judged only by time, from 100 tokens on, since nothing else shows from outside that an answer was generated again.
+
+**The cost.** None to the product.

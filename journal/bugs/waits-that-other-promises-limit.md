@@ -1,6 +1,6 @@
 # Waits that other promises limit
 
-Independent checks of recovery and backups found these. They were looked at twice more, and stay open.
+**Found by** independent checks of recovery and backups. Each showed as a sampled answer that paused, was refused or failed beside a fault, as its test does. Each entry has its cause, and what a fix would cost. They were looked at twice more, and stay open.
 
 **A holder and the table are lost together** (`a_sampled_answer_outlives_the_loss_of_its_holder_and_the_table_together`). Take two runs. In one, the holder's gateway gets a resume, cannot reach the owner or its decode, goes on from the backup, and dies with the table. In the other it only dies with the table.
 The owner and its decode get the same messages in both. So an owner that goes on in the second gives two endings in the first. Only a third party could tell them apart, such as the decode that the rival used, and the owner would need a denial from every worker.
