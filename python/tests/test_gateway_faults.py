@@ -5,6 +5,7 @@ order (P4), and the time of every cancel (P2), refusal and first token (P5). The
 """
 
 import json
+import math
 import random
 import threading
 import time
@@ -152,12 +153,11 @@ def under_way(streams: list[Stream], tenant: str, tokens_max: int) -> list[Strea
     return [it for it in mine if 0 < len(it.event_ids) <= tokens_max]
 
 
-def worker_of(event_id: str) -> str:
-    return event_id.split("-")[1][:8]
-
-
-def has_moved(stream: Stream) -> bool:
-    return len(set(map(worker_of, stream.event_ids))) > 1
+def moved(fleet: Fleet, streams: list[Stream]) -> list[Stream]:
+    """Those that lost their decode in mid-answer. Only a gateway's log tells that."""
+    lines = (line for gateway in fleet.gateways for line in gateway.log().splitlines())
+    moves = "".join(line for line in lines if "stream lost" in line or "worker silent" in line)
+    return [it for it in streams if it.id in moves]
 
 
 def expect_promises(fleet: Fleet, judge: Judge, streams: list[Stream], *also: str) -> None:
@@ -375,8 +375,7 @@ def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
     fleet: Fleet, judge: Judge
 ) -> None:
     def interrupted() -> list[int]:
-        trips = (it for it in streams if it.text and it.tenant == "trips")
-        return [len(it.event_ids) for it in trips if it.error or has_moved(it)]
+        return [len(it.event_ids) for it in moved(fleet, streams) if it.tenant == "trips"]
 
     kills = 0
     with load(fleet, *[traveller] * 6, storyteller) as streams:
@@ -396,15 +395,16 @@ def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
 
 
 def test_plain_streams_go_on_when_their_vllm_is_killed(fleet: Fleet, judge: Judge) -> None:
+    def with_a_story() -> Vllm | None:
+        """Only three clients ask for anything else, and every story must be in mid-answer."""
+        decodes = zip(fleet.engines[1:], fleet.workers[1:], strict=True)
+        busy = (vllm for vllm, worker in decodes if worker.metric("baton_streams") > 3)
+        stories = [it for it in streams if it.tenant == "stories" and math.isnan(it.ended_at)]
+        return next(busy, None) if stories == under_way(streams, "stories", 80) else None
+
     with load(fleet, *[storyteller] * 6, *[traveller] * 2, patient) as streams:
-        wait_until(
-            lambda: (
-                len({worker_of(it.event_ids[-1]) for it in under_way(streams, "stories", 60)}) > 1
-            ),
-            "both decodes had a story under way",
-        )
-        fleet.engines[2].kill()
-    moved = [it for it in streams if has_moved(it)]
-    print(f"{len(moved)} streams went on at the other decode")
-    assert moved and all(it.finish_reason for it in moved)
+        wait_until(with_a_story, "a decode had a story under way").kill()
+    stories = [it for it in moved(fleet, streams) if it.tenant == "stories"]
+    print(f"{len(stories)} stories went on at the other decode")
+    assert stories and all(it.finish_reason for it in stories)
     expect_promises(fleet, judge, streams)

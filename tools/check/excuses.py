@@ -87,6 +87,12 @@ class Excuses:
         """Is a resume late by no more than it takes to make those tokens again?"""
         return bool(c.after) and not self.fleet.sampled and 0 < late <= STEP * self.read_on(c, loss) and grounds.GENERATED_AGAIN
 
+    def opened_before_the_loss(self, c: SimpleNamespace) -> Ground | bool:
+        """Did the table come or go as it arrived, and was it refused only for want of a swap?"""
+        faults = [f for f in self.judge.near(c.sent, c.over, SETTLE) if f.replicas or c.gateway in f.all]
+        has_changed = any(c.sent <= getattr(f, "began", f.start) and f.start <= c.over or f.healed <= c.sent for f in faults)
+        return has_changed and "this answer cannot go on" in c.message and grounds.OPENED_BEFORE_THE_LOSS
+
     def lost_its_log(self, c: SimpleNamespace, late: float) -> Ground | bool:
         """Had faults struck both a worker and the gateway that had its tokens, and is it late by no more than it takes to make them again?"""
         earlier = [o for o in self.judge.twins(c) if o.conn < c.conn and o.texts]

@@ -325,7 +325,7 @@ class Judge:
 
     def refused_in_time(self, c):
         self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
-        self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s")
+        self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s", lambda: self.excuses.opened_before_the_loss(c))
 
     def is_unheard_of(self, it):
         """Was its ID made up by a gateway that could not reach the table? It is owed what any other is, and is counted apart as I7."""
