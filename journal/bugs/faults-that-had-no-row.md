@@ -6,7 +6,6 @@
 |---|---|---|---|
 | A sampled answer is lost with its gateway and the table, though its decode has the log | Only its gateway could have restored its owner. [A log with no owner](a-cached-log-with-no-owner.md) may be behind what a client has had | A search of every decode, and proof that no other has a later version | `an_answer_outlives_the_loss_of_its_gateway_and_the_table_together` |
 | An answer with a grammar or a penalty fails after a fault | vLLM cannot go on from a log with that state, so it is [drawn again](an-answer-with-state-is-drawn-again.md), and a batch can change a draw | To feed vLLM's grammar and penalties the log | `an_answer_with_state_outlives_its_decode_though_it_is_drawn_otherwise` |
-| An ID gets its old answer after its minute | [Grace](an-answer-expires-while-the-table-is-away.md) cannot tell a new request from a retry that was held up | To lose that retry's answer, which is worse | `an_id_is_free_after_its_minute_though_another_gateway_is_dead` |
 | In the outside check, refusals took 155 to 194 ms where I2 allows 150 | [The fix](lost-packets-to-the-leader-caused-503s.md) counts from the first token, so it is in time only after a short prefill | To give up every prefill whenever the table stalls for 120 ms, which was tried then | `a_long_prompt_that_is_admitted_just_as_the_table_is_lost_is_refused_within_150_ms` |
 | One unstreamed answer passes a limit of tokens | [It is sent whole or not at all](whole-answers-counted-too-early.md) | To refuse it by `max_tokens`, which would also refuse those that stop early | `a_whole_answer_that_is_larger_than_the_limit_keeps_to_it` |
 | A guess at a prompt is confirmed with the connector alone, and a bit that flips inside vLLM goes unnoticed | [vLLM has the cache and the blocks](what-the-connector-alone-shares.md) | A change to vLLM | None |

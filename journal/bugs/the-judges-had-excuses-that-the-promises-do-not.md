@@ -43,7 +43,7 @@ The probes' judge now rests on `grounds.py` too, and the simulator's test reads 
 
 | Excuse | Now |
 |---|---|
-| A version's last elastic worker need serve nothing (F10, N2, Z4) | Deleted, but for the known issue of a pool that cannot hold a request twice |
+| A version's last elastic worker need serve nothing (F10, N2, Z4) | Deleted |
 | T4 is not judged beside a fault, nor in full pools | Deleted. One case came up: a tenant's earlier request had been prefilled by one version and answered by the other. The judge now allows any version's pages of the same tenant and salt. That may also explain the 80 tokens that it once could not place |
 | L3 allows a refusal at 80% of the limit | At 100%, with the prompt. The recorded refusals all had over 107% |
 | U4 is judged only within 59 s | Also for any later resume |

@@ -39,10 +39,8 @@ class Company:
 
     def has_lost_its_version(self, c):
         """Had the weights that began this answer lost a stage?"""
-        return len(self.judge.answers[c.body]) > 1 and not all(self.judge.have_both_stages(self.running(c, it)) for it in self.versions_of(c))
-
-    def versions_of(self, c: SimpleNamespace) -> list:
-        return [c.answer] if c.texts else self.judge.answers[c.body]
+        versions = [c.answer] if c.texts else self.judge.answers[c.body]
+        return len(self.judge.answers[c.body]) > 1 and not all(self.judge.have_both_stages(self.running(c, it)) for it in versions)
 
     def workers_of(self, c: SimpleNamespace) -> set[str]:
         return {node for node in self.judge.workers if self.fleet.models.get(node, c.model) == c.model}
@@ -50,7 +48,7 @@ class Company:
     def running(self, c: SimpleNamespace, version: object) -> list[str]:
         """The workers that had those weights as it ended. Those that were only paused or cut off still count."""
         lives = (self.judge.life(node, c.over - 1) for node in self.workers_of(c) if not self.judge.is_leaving(node, c.over - 1, c.over))
-        return [life.node for life in lives if life and (not self.fleet.models or life.seed == version.seed)]
+        return [life.node for life in lives if life and life.seed == version.seed]
 
     def labels(self, c):
         for model, tier in c.labels:

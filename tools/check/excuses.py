@@ -68,20 +68,13 @@ class Excuses:
 
     def needless_refusal(self, c: SimpleNamespace) -> Ground | bool:
         is_long = c.answer.prompt_tokens > 2 * self.fleet.pages  # An eighth of a pool.
-        return (self.began_in_a_lost_zone(c) or self.outgrew_the_last_worker(c)
-                or c.code == "busy" and is_long and self.retries_fill_the_pools(c.sent, c.over) and grounds.REFUSED_BESIDE_RETRIES)
+        return self.began_in_a_lost_zone(c) or c.code == "busy" and is_long and self.retries_fill_the_pools(c.sent, c.over) and grounds.REFUSED_BESIDE_RETRIES
 
     def retries_fill_the_pools(self, start: float, end: float) -> bool:
         """Did clients that had first asked before the fleet healed want over half of all its pages in that time?"""
         judge = self.judge
         retries = (c for c in judge.conns if c.sent < end and start < c.over and judge.by_id[c.key][0].sent < judge.of["healed"][0].at)
         return sum(c.answer.prompt_tokens + len(c.texts) for c in retries) > 8 * self.fleet.pages * len(judge.workers)
-
-    def outgrew_the_last_worker(self, c: SimpleNamespace) -> Ground | bool:
-        """Had its weights only one worker left, whose pool cannot hold it twice?"""
-        is_large = 2 * (c.answer.prompt_tokens + c.answer.limit) > 16 * (self.fleet.pages - 2)
-        is_alone = lambda version: len(self.judge.company.running(c, version)) == 1
-        return c.code == "unavailable" and is_large and any(map(is_alone, self.judge.company.versions_of(c))) and grounds.LAST_WORKER
 
     def read_on_in_a_lost_zone(self, c: SimpleNamespace, loss: SimpleNamespace, late: float) -> Ground | bool:
         """Is a resume late by no more than it takes to make those tokens again?"""

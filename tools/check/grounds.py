@@ -42,7 +42,6 @@ DRAIN_FENCE = Ground("safety.md", "no write, and no duplicate of one, is checked
 NO_BACKUP = Issue("a_sampled_answer_with_no_backup_outlives_its_gateway_and_its_decode")
 GENERATED_AGAIN = Issue("a resume waits longer than Z3 or P5 allow")
 REFUSED_DUPLICATE = Issue("an_answer_that_is_lost_beside_a_refused_duplicate_is_not_called_superseded")
-LAST_WORKER = Issue("the_last_worker_serves_a_request_that_its_pool_holds_only_once")
 REFUSED_BESIDE_RETRIES = Issue("a_long_prompt_is_admitted_while_the_clients_of_an_overload_still_retry")
 PAUSED_BESIDE_RETRIES = Issue("no_stream_pauses_while_the_clients_of_an_overload_still_retry")
 LOST_POWER = Issue("a_client_is_told_when_its_gateway_loses_power")

@@ -306,7 +306,7 @@ class Judge:
             has_died = c.life.end <= c.end + 0.05 and c.life.how != "drained" or any(f.kind == "power" and c.gateway in f.nodes for f in self.near(c.sent, c.end, 0))
             promise = "D3" if drain else "A5" if c.paused else "B1" if c.is_batch else "T2" if c.is_hog else "F2" if getattr(self.fleet, "full", False) else "F1"
             is_right = not (is_broken or c.code in REFUSALS) or has_died or self.excuses.may_fail_in_mid_answer(c, drain)
-            self.check(promise, is_right, c.over, lambda: f"{describe()} failed in mid-answer", lambda: self.excuses.outgrew_the_last_worker(c))
+            self.check(promise, is_right, c.over, lambda: f"{describe()} failed in mid-answer")
         elif drain and not is_away and (is_broken or c.status):
             is_early = c.over < drain.start + self.fleet.drain_delay - 0.1 and self.owed_by(c, drain) and not self.table.may_refuse(c)
             is_right = not is_broken and not (is_early and c.code in REFUSALS) or not (is_early or self.has_streams(c.gateway, c.sent, c.over))

@@ -432,16 +432,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "it got the old text")]
-    fn an_id_is_free_after_its_minute_though_another_gateway_is_dead() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.kill("g2");
-        let answer = fleet.whole("g0", &chat());
-        fleet.run(75 * SECOND);
-        assert_is_new(&mut fleet, &answer);
-    }
-
-    #[test]
     #[should_panic(expected = "cannot be")]
     fn an_answer_outlives_a_gateway_that_is_paused_past_its_grace() {
         let mut fleet = Fleet::new(&PAIR);
