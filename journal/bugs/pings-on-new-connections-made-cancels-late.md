@@ -11,3 +11,5 @@
 **The test.** `a_new_connection_has_only_a_few_frames_read_with_no_turn`. Beside the same flood, none of 221 cancels was late, and the worst took 136 ms.
 
 **The cost.** A burst on a new connection waits for its tenant's turns after about five requests. The flood still takes the gateway to about 960 MiB, with a limit of 768.
+
+**Still open.** Opening so many connections takes the whole core by itself. With frames of an unknown kind, 2 of 99 cancels were late in the one run of five in which the gateway had its core to itself, where 15 of 76 had been.
