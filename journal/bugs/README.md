@@ -344,6 +344,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The last gateway to change its list met nobody](the-last-gateway-met-nobody.md)
 - [A new table with the old rules lost answers](a-new-table-with-old-rules-lost-answers.md)
 - [A drain took its IDs with it](a-drain-took-its-ids-with-it.md)
+- [A request that had long been refused took an ID](a-late-open-took-an-id.md)
 - [A rival that was on no roster](a-rival-that-was-on-no-roster.md)
 - [A burst of cancels got 503, and a silent gateway's 503 came late](a-burst-of-cancels-and-the-wait-for-a-503.md)
 - [A holder that nobody asked](a-holder-that-nobody-asked.md)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::table::Command;
+use baton_protocol::table::{Command, Opening};
 
 /// A shorter wait is not counted, so that an ID is never kept for less than its minute.
 const COUNTED_WAIT_MIN: Duration = Duration::from_millis(500);
@@ -20,9 +20,9 @@ pub(crate) fn age(command: &mut Command, waited: Duration) {
                 (report.body, report.owner, report.is_cancelled) = (None, None, false);
             }
         }
-        // Each names a lease or a version, or is undone by a close that follows it.
-        Command::Open(..)
-        | Command::SetOwner { .. }
+        Command::Open(.., opening) => *opening = Some(Opening::Late),
+        // Each names a lease or a version.
+        Command::SetOwner { .. }
         | Command::Announce(_)
         | Command::Renew(..)
         | Command::Release(_) => {}

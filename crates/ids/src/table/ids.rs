@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::table::{
-    FirstStream, Id, LeaseId, MadeUp, Outcome, Owner, Reply, Report, Version,
+    FirstStream, Id, LeaseId, MadeUp, Opening, Outcome, Owner, Reply, Report, Version,
 };
 use baton_protocol::{BodyDigest, RequestKey};
 
@@ -78,21 +78,27 @@ impl Table {
         outcome
     }
 
-    /// Forgets an answer that is past its minute, if this request takes its ID.
-    pub(super) fn end_last_answer(
+    /// Forgets a sampled answer that is past its minute, if this request takes its ID. False if it would, but is too late.
+    pub(super) fn make_way(
         &mut self,
         lease: LeaseId,
         key: RequestKey,
         body: Option<BodyDigest>,
-        may_be_new: bool,
+        opening: Option<Opening>,
         notices: &mut Vec<Notice>,
-    ) {
+    ) -> bool {
         self.forget_if_buried(key);
         let now = self.times.now;
-        let record = self.records.get(now, key).filter(|_| now >= self.times.opens_ids_at);
-        if record.is_some_and(|it| it.yields_to(now, body) || (may_be_new && self.is_spent(key))) {
-            self.discard(lease, &self.choices(key), notices);
+        let record = self.records.get(now, key).filter(|it| it.is_sampled());
+        let takes_the_id = record.filter(|_| now >= self.times.opens_ids_at).is_some_and(|it| {
+            it.yields_to(now, body) || (opening == Some(Opening::FromStart) && self.is_spent(key))
+        });
+        match (takes_the_id, opening) {
+            (false, _) => {}
+            (true, Some(Opening::Late)) => return false,
+            (true, _) => self.discard(lease, &self.choices(key), notices),
         }
+        true
     }
 
     /// Or else every answer that had ended would expire before a new table served its first resume.

@@ -219,8 +219,10 @@ impl Table {
     ) -> Outcome {
         entry::keep_to_rules(&mut command, settings.rules);
         match command {
-            Command::Open(id, body, stream, may_be_new) => {
-                self.end_last_answer(lease, id.key, body, may_be_new.is_some(), notices);
+            Command::Open(id, body, stream, opening) => {
+                if !self.make_way(lease, id.key, body, opening, notices) {
+                    return Outcome::Restricted;
+                }
                 return self.open(lease, id, body, stream, settings, notices);
             }
             Command::SetOwner { key, expected, owner } => {

@@ -97,10 +97,14 @@ pub struct Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Command {
     /// Makes the lease a holder of the ID, and reads its owner. An upload has no body yet. A resume may
-    /// know the stream of an ID that its maker could not report. The last field says that the request
-    /// may be a new one: it is no resume, and no later choice.
+    /// know the stream of an ID that its maker could not report.
     #[n(0)]
-    Open(#[n(0)] Id, #[n(1)] Option<BodyDigest>, #[n(2)] Option<FirstStream>, #[n(3)] Option<bool>),
+    Open(
+        #[n(0)] Id,
+        #[n(1)] Option<BodyDigest>,
+        #[n(2)] Option<FirstStream>,
+        #[n(3)] Option<Opening>,
+    ),
     /// Replaces the owner, if that is still the expected one.
     #[n(1)]
     SetOwner {
@@ -148,6 +152,17 @@ pub enum Command {
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
     #[n(7)]
     Release(#[n(0)] LeaseId),
+}
+
+/// What an open may do to a sampled answer that is past its minute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Opening {
+    /// It is no resume and no later choice, so even with the same body it may be a new request.
+    #[n(0)]
+    FromStart,
+    /// It has waited for so long that its request has been refused. So it takes the ID from no answer.
+    #[n(1)]
+    Late,
 }
 
 /// What one gateway knows of an ID.

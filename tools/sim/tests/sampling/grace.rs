@@ -359,6 +359,24 @@ fn an_answer_outlives_a_rolling_restart_of_gateways_and_then_the_table() {
     }
 }
 
+#[test]
+fn another_body_that_was_refused_within_the_minute_does_not_take_the_id_later() {
+    for is_resent in [false, true] {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.run(55 * SECOND);
+        fleet.stalled.insert(("g1", TABLE));
+        fleet.whole("g1", &chat_of("id", TokenId(10))).assert_failed_with("table");
+        if is_resent {
+            fleet.sever("g1", TABLE);
+        }
+        fleet.run(10 * SECOND);
+        fleet.heal();
+        fleet.run(2 * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+}
+
 fn cancel_and_lose_the_table(fleet: &mut Fleet) {
     fleet.run(SECOND);
     fleet.cancel("g1", &chat());
