@@ -125,8 +125,8 @@ fn the_last_worker_goes_on_with_streams_that_its_pool_holds_only_once() {
             let scenario = (1..).zip(prompts).fold(elastic(1, 1, 400), load);
             let harm = harm(scenario.setup.with_role(Role::Decode).next().unwrap());
             let scenario = scenario.with(2600..200_000, harm);
-            let records = scenario.play().1;
-            assert!(records.iter().all(|it| it.fate() == Fate::Complete), "{scenario}");
+            let is_served = |it: &Record| it.fate() == Fate::Complete && it.ended().as_secs() < 30;
+            assert!(scenario.play().1.iter().all(is_served), "{scenario}");
         }
     }
 }
