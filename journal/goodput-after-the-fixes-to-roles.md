@@ -24,6 +24,23 @@ There are two costs. `peak`'s long prompts were worse with each seed: 97.25, 99.
 In the last three rows, 0.05, 1.0 and 10.1% of page bytes crossed zones, where 0.13, 1.2 and 9.4% had. So the fix does not help that last fleet. We suppose that its crossings are of prompts that have a cache, whose price has not changed.
 At `--rate 112`, at b4292b3e, that fleet is 99.92% good and 3.5% cross. So it passes Z1's 5% somewhere between those rates, at about its limit.
 
+## After the later fixes
+
+These are [a turn for long prompts](bugs/an-empty-pool-starved-a-long-prompt.md), [a refusal for late batch prompts](bugs/a-long-batch-prompt-kept-its-deadline.md) and [a stricter last worker](bugs/which-worker-is-the-last.md).
+Before is bda13351. After is e1937719, less a few unrelated commits that came just before it.
+
+| `baton sim --drain 20 …` | `--seed` | Good before, % | After | Good a second, before | After |
+|---|---|---|---|---|---|
+| `--mix peak --rate 250` | 6101 to 6103 | 98.77; 100; 98.79 | 99.09; 100; 98.93 | 245.5; 241.0; 242.5 | 246.3; 241.0; 242.8 |
+| … `--batch fixed:3 --input-tokens 150000 --output-tokens 50` | 6101 | 99.06 | 99.19 | 246.2 | 246.5 |
+| `--load 3 --duration 120 --warmup 60` | 6101 to 6103 | 57.83; 59.67; 57.48 | 56.73; 59.24; 57.47 | 269.6; 268.4; 267.3 | 264.7; 266.3; 267.2 |
+| `$MOONCAKE --rate 75` | 6101 | 99.78 | 99.70 | 75.1 | 75.1 |
+| `$MOONCAKE --rate 30 --pages 9000` | 6101 | 73.40 | 72.66 | 22.7 | 22.4 |
+| `$AGENTS` | 6101 | 99.58 | 99.54 | 14.6 | 14.6 |
+| `$ZONES $MOONCAKE --rate 118` | 6101 | 99.62 | 99.43 | 117.9 | 117.6 |
+
+Near the limit, goodput is within 0.4% either way. In overload it is lower by up to 1.8%, in all four runs. We did not find out whether that is chance.
+
 ## Why the agents' trace gets more `busy` on real processes
 
 An independent check had 1.3% refused, where the simulator has 0.2 to 0.4%.
