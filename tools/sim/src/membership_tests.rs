@@ -755,6 +755,22 @@ fn an_id_and_its_cancel_are_let_go_when_their_minute_is_over() {
     }
 }
 
+/// In some of these moments the next leader has sent its first entry, and not yet said that it is committed.
+#[test]
+fn and_though_two_leaders_in_a_row_are_lost_and_there_is_none_for_most_of_it() {
+    for frozen_at_ms in (4040..4200).step_by(8) {
+        let mut scenario = Scenario::roomy(3, 1)
+            .streaming(FIRST, 3000..3001, 1, Some(20))
+            .clashing(FIRST, 66_000..66_001);
+        scenario.setup.conditions.latency = Duration::from_millis(5);
+        let leader = Harm::Freeze(scenario.replica(0));
+        let scenario = scenario
+            .at_leader(4000..50_000, leader.clone())
+            .at_leader(frozen_at_ms..60_000, leader);
+        assert_eq!(scenario.fates(1..2), [Fate::Complete], "at {frozen_at_ms} ms");
+    }
+}
+
 #[test]
 fn and_in_time_at_a_gateway_that_was_paused_meanwhile() {
     for (is_cancelled, paused_at_ms) in [(false, 3030), (true, 2990)] {

@@ -35,6 +35,8 @@ pub(super) struct Member {
     applied: u64,
     /// The entries that it has written and not yet applied, by index and term, to save decoding them.
     proposed: VecDeque<((u64, u64), Entry)>,
+    /// The table's last entry in the log, by index and term, and when it came.
+    last_logged: ((u64, u64), Duration),
     giving: Option<Giving>,
     /// The last committed entry as of the last tick, and for how long it has been that.
     last_commit: (u64, Duration),
@@ -52,6 +54,7 @@ impl Member {
             table: copy.table,
             applied,
             proposed: VecDeque::new(),
+            last_logged: ((0, 0), Duration::ZERO),
             giving: None,
             last_commit: (applied, Duration::MAX),
             behind_for: Duration::MAX,
@@ -155,7 +158,7 @@ impl Member {
 
     /// Applies some of the committed entries, unless it is giving a copy.
     pub fn apply(&mut self, now: Duration, service: &mut Service) {
-        let mut bytes = 0;
+        let (logged_by, mut bytes) = (self.note_logged(now), 0);
         while self.has_work() && bytes < APPLY_BYTES_MAX {
             self.applied += 1;
             let entry = self.consensus.log().get(self.applied).expect("it is kept until applied");
@@ -163,11 +166,24 @@ impl Member {
             let own = self.proposed.pop_front_if(|((index, _), _)| *index <= entry.index);
             let own = own.filter(|(place, _)| *place == (entry.index, entry.term));
             if let Some(entry) = own.map(|(_, own)| own).or_else(|| decode(entry)) {
-                service.apply(now, &mut self.table, entry).expect(ADVICE);
+                service.apply(logged_by, &mut self.table, entry).expect(ADVICE);
             }
         }
         let unapplied = (self.applied + 1..).map_while(|it| self.consensus.log().get(it));
-        service.count_interregnum(now, &self.table, unapplied.filter_map(decode));
+        service.count_interregnum(logged_by, &self.table, unapplied.filter_map(decode));
+    }
+
+    /// By when all the entries that it has yet to apply had come. A lost leader's last may wait for a whole outage.
+    fn note_logged(&mut self, now: Duration) -> Duration {
+        let indexes = (self.applied + 1..=self.consensus.last_index()).rev();
+        let last =
+            indexes.filter_map(|it| self.consensus.log().get(it)).find(|it| is_the_tables(it));
+        if let Some(place) = last.map(|it| (it.index, it.term))
+            && place != self.last_logged.0
+        {
+            self.last_logged = (place, now);
+        }
+        self.last_logged.1
     }
 
     /// The piece that `taker` asks for, if this replica can give it.
@@ -195,7 +211,10 @@ impl Member {
 }
 
 /// None for one of Raft's own.
+fn is_the_tables(entry: &raft::prelude::Entry) -> bool {
+    entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty()
+}
+
 fn decode(entry: &raft::prelude::Entry) -> Option<Entry> {
-    let is_the_tables = entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty();
-    is_the_tables.then(|| minicbor::decode(&entry.data).expect(ADVICE))
+    is_the_tables(entry).then(|| minicbor::decode(&entry.data).expect(ADVICE))
 }

@@ -222,16 +222,16 @@ impl Service {
     }
 
     /// Lets a new leader's first entry count the time since the last one in its log. `unapplied` are
-    /// those that `table` lacks.
+    /// those that `table` lacks, and had all come by `logged_by`.
     pub fn count_interregnum(
         &mut self,
-        now: Duration,
+        logged_by: Duration,
         table: &Table,
         unapplied: impl IntoIterator<Item = Entry>,
     ) {
         let mut last = self.last_entry_of(table);
         if let Some(Lead { counted_until, interregnum: Some(interregnum), .. }) = &mut self.lead {
-            unapplied.into_iter().for_each(|it| last.follow(now, &it));
+            unapplied.into_iter().for_each(|it| last.follow(logged_by, &it));
             *interregnum = last.age(*counted_until);
         }
     }
@@ -267,10 +267,10 @@ impl Service {
         self.lead.as_ref().map(|it| it.counted_until + ENTRY_INTERVAL_MAX)
     }
 
-    /// Applies a committed entry, and answers those who wait for it here.
+    /// Applies a committed entry that had come by `logged_by`, and answers those who wait for it here.
     pub fn apply(
         &mut self,
-        now: Duration,
+        logged_by: Duration,
         table: &mut Table,
         entry: Entry,
     ) -> Result<(), UnknownRules> {
@@ -280,7 +280,7 @@ impl Service {
         self.applied_rules = entry.settings.rules;
         let mut notices = Vec::new();
         self.last_entry = self.last_entry_of(table);
-        self.last_entry.follow(now, &entry);
+        self.last_entry.follow(logged_by, &entry);
         table.apply(entry, &mut notices)?;
         self.applied_until = Some(table.time());
         self.deliver(notices);
