@@ -108,6 +108,8 @@ pub(crate) enum Operation {
     Begin(Fault),
     Restart(ProcessId),
     Thaw(ProcessId),
+    /// A freeze is over. The process thaws, unless another lasts longer.
+    EndFreeze(ProcessId),
     /// The process is frozen for a moment, and so on until then.
     Starve(ProcessId, Duration),
     /// The load balancer asks each gateway.

@@ -84,6 +84,14 @@ fn each_loss_of_the_leader_refuses_under_a_fifth_of_a_second_of_requests() {
     }
 }
 
+/// The judges count on that.
+#[test]
+fn a_gateway_stays_frozen_until_the_last_of_its_freezes_ends() {
+    let calm = Scenario::roomy(3, 1).busy(1500..1501);
+    let scenario = calm.with(1000..2000, Harm::Freeze(FIRST)).with(1100..4000, Harm::Freeze(FIRST));
+    assert!(scenario.records()[0].connections[0].ended >= Duration::from_secs(4));
+}
+
 #[test]
 fn the_loss_of_a_minority_of_followers_costs_nothing() {
     for (replicas, harm) in REPLICAS

@@ -31,6 +31,12 @@ impl World {
             }
             Operation::Restart(node) => self.restart(node),
             Operation::Thaw(process) => self.thaw(process),
+            Operation::EndFreeze(process) => {
+                let running = self.processes[process.0].running.as_ref();
+                if running.is_some_and(|it| it.frozen_until <= self.now()) {
+                    self.thaw(process);
+                }
+            }
             Operation::Starve(process, until) => self.starve(process, until),
             Operation::CheckHealth => self.check_health(),
             Operation::Reconnect(gateway) => self.clients.hang_up_on(gateway, &mut self.network),
@@ -92,8 +98,9 @@ impl World {
             Harm::Freeze(process) => {
                 if let Some(running) = &mut self.processes[process.0].running {
                     running.frozen.get_or_insert_default();
+                    running.frozen_until = running.frozen_until.max(until);
                 }
-                self.network.agenda.at(until, Operation::Thaw(process));
+                self.network.agenda.at(until, Operation::EndFreeze(process));
             }
             Harm::Starve(process) => self.starve(process, until),
             Harm::Drain(node) => {
