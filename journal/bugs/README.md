@@ -424,5 +424,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A stream gave up on a worker that was restarting](a-stream-gave-up-on-a-restart.md)
 - [A late resume was billed as another answer](a-late-resume-joined-another-answer.md)
 - [A dead connection superseded its own resume](a-dead-connection-superseded-its-resume.md)
+- [An abandoned connection superseded its retry](an-abandoned-connection-superseded-its-retry.md)
+- [An outage after a short term was not counted](an-outage-after-a-short-term-was-not-counted.md)
 - [An upgrade lost the last copy of a sampled answer](an-upgrade-lost-the-last-copy.md)
 - [Faults that were admitted, with no row](faults-that-had-no-row.md)

@@ -14,4 +14,4 @@
 
 **The cost.** The resume still pauses once, for about a second.
 
-**What is left.** Both connections can still fail if the later one loses the first choice and is not read. That takes simultaneous duplicates, or clocks that differ by more than the time between them.
+**What is left.** Both connections can still fail if the later one loses the first choice and is not read. That takes simultaneous duplicates, or clocks that differ by more than the time between them. [A later fix](an-abandoned-connection-superseded-its-retry.md) ranks the first choice too.

@@ -10,7 +10,7 @@ use baton_protocol::table::Version;
 use baton_protocol::{AttemptId, Call, Detach, Logprobs, ParkedLog, Priority};
 
 use super::search::RECALL_WAIT_MAX;
-use super::{Context, Request, State, Stream, Taker};
+use super::{Arrival, Context, Request, State, Stream, Taker};
 use crate::router::Reach;
 use crate::takeover::{Source, Takeover};
 use crate::telemetry::Milestone;
@@ -51,8 +51,8 @@ pub(crate) enum Miss {
 /// Another gateway that says it is delivering the answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Rival {
-    /// When its client came. An earlier release does not say, and goes by the leases alone.
-    pub(crate) came_at: Option<Duration>,
+    /// Its latest client's. An earlier release does not say.
+    pub(crate) arrival: Option<Arrival>,
 }
 
 /// Whether a sampled answer is known to be lost. Its sources are asked in rounds, one for each reading of its owner.
@@ -213,12 +213,12 @@ impl Request {
         if !matches!(self.state, State::Detaching(Asked::Gateway(asked)) if asked == id) {
             return;
         }
-        if rival.is_some_and(|it| !self.may_give_way(context, it)) {
+        match rival {
+            Some(rival) if self.must_give_way(context, rival) => self.give_way(context),
             // It waits as for a silent gateway. If its client is still here then, it takes the stream back.
-            self.details.has_met_a_rival = true;
-            return;
-        } else if rival.is_some() {
-            self.give_way(context);
+            Some(Rival { arrival: None }) => return self.details.has_met_a_rival = true,
+            // A rival sends no log, so its decode is asked next.
+            Some(_) | None => {}
         }
         match log {
             Ok(log) if context.is_of_another_prompt(&self.details.chat, &log) => {
@@ -233,22 +233,23 @@ impl Request {
         }
     }
 
-    /// Two duplicates must not each lose a choice, so their first decides. If both are still there when they
-    /// meet again, that one has ended or is not being read, and the later connection has all the rest.
-    fn may_give_way(&self, context: &Context, rival: Rival) -> bool {
+    /// The later connection has the answer, and all of its choices.
+    fn must_give_way(&self, context: &Context, rival: Rival) -> bool {
         let Takeover::Detaching { owner, .. } = &self.takeover else { return true };
-        let own = (self.came_at(), context.ids.lease());
-        let is_earlier = own < (rival.came_at.unwrap_or(own.0), owner.version.lease);
-        self.details.chat.sampling.choice.is_none() || (self.details.has_met_a_rival && is_earlier)
+        let leases = context.ids.lease().cmp(&owner.version.lease);
+        match self.latest_arrival(context.now).zip(rival.arrival) {
+            Some((own, rivals)) => own.precedes(rivals, self.silence(context), leases),
+            // An earlier release gives way only for a first choice. If both are still there when they
+            // meet again, that one has ended or is not being read, and the leases decide.
+            None => {
+                self.details.chat.sampling.choice.is_none()
+                    || (self.details.has_met_a_rival && leases.is_lt())
+            }
+        }
     }
 
-    /// That of its latest client.
-    pub(crate) fn came_at(&self) -> Duration {
-        self.details.chat.terms.came_at
-    }
-
-    pub(crate) fn note_arrival(&mut self, came_at: Duration) {
-        self.details.chat.terms.came_at = self.came_at().max(came_at);
+    pub(crate) fn latest_arrival(&self, now: Duration) -> Option<Arrival> {
+        self.details.arrivals.latest(&self.answer, now)
     }
 
     fn take_log(&mut self, context: &mut Context) {

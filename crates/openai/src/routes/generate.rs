@@ -148,10 +148,11 @@ impl Api {
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let class = head.terms.class.max(ask.tier.unwrap_or_default());
         let tier = (ask.tier.is_some() || class.is_batch()).then_some(class);
+        let read_at = Some(self.gateway.now().saturating_sub(head.read_at.elapsed()));
         let mut chat = Chat {
             model: model.name.clone(),
             tenant,
-            terms: Terms { class, is_whole: !ask.stream, ..head.terms },
+            terms: Terms { class, is_whole: !ask.stream, read_at, ..head.terms },
             key,
             has_new_id: head.has_new_id,
             made_up,
@@ -228,7 +229,7 @@ impl Api {
         let choice = |(index, (mut chat, plan)): (usize, (Chat, Plan))| {
             chat.resume_after = places[index].map(|it| it.id);
             chat.terms.is_part_of_resume = places.iter().any(Option::is_some);
-            chat.terms.came_at = came_at;
+            chat.terms.came_at = (count > 1).then_some(came_at);
             if index > 0 {
                 chat.terms.first_choice = Some(chat.key);
                 chat.key = chat.key.of_choice(chat.body, index as u8);

@@ -240,6 +240,7 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
                     is_delivering: None,
                     is_put_off: None,
                     came_at: None,
+                    age: None,
                 },
             );
             return Some(());

@@ -314,9 +314,10 @@ fn a_resumes_later_choice_is_not_superseded_by_the_connection_that_it_resumes() 
     for [earlier, later] in [["g0", "g1"], ["g1", "g0"]] {
         let mut fleet = Fleet::new(&PAIR);
         let sampling = Sampling { choice: Some(1), ..chat().sampling };
-        let first = fleet.ask(earlier, &Chat { sampling, max_tokens: 2000, ..chat() });
+        let terms = Terms { came_at: Some(SECOND), ..chat().terms };
+        let first = fleet.ask(earlier, &Chat { sampling, terms, max_tokens: 2000, ..chat() });
         let mut start = fleet.read(first, 10);
-        start.chat.terms.came_at += SECOND;
+        start.chat.terms.came_at = Some(2 * SECOND);
         fleet.rest(later, &start).answer();
     }
 }

@@ -5,6 +5,7 @@ mod beginnings;
 mod begun;
 mod bodies;
 mod cache_hits;
+mod duplicates;
 mod fleet;
 mod grace;
 mod harm;
@@ -1068,9 +1069,15 @@ fn of_two_duplicates_with_several_choices_one_completes() {
     let (mut fleet, first) = (Fleet::new(&PAIR), chat());
     let sampling = Sampling { choice: Some(1), ..chat().sampling };
     let second = Chat { key: first.key.of_choice(first.body, 1), sampling, ..chat() };
-    let [losers_first, winners_second] = [fleet.ask("g0", &first), fleet.ask("g1", &second)];
+    let read_at = Some(fleet.now);
+    let of = |came_at, it: &Chat| Chat {
+        terms: Terms { read_at, came_at: Some(came_at), ..it.terms },
+        ..it.clone()
+    };
+    let [loser, winner] = [SECOND, SECOND + STEP].map(|at| [of(at, &first), of(at, &second)]);
+    let [losers_first, winners_second] = [fleet.ask("g0", &loser[0]), fleet.ask("g1", &winner[1])];
     [losers_first, winners_second].into_iter().for_each(|it| _ = fleet.read(it, 10));
-    let [losers_second, winners_first] = [fleet.ask("g0", &second), fleet.ask("g1", &first)];
+    let [losers_second, winners_first] = [fleet.ask("g0", &loser[1]), fleet.ask("g1", &winner[0])];
     assert_eq!(fleet.read_all(losers_first).ending.unwrap().unwrap_err().code, Code::Superseded);
     let start = fleet.hang_up_after(losers_second, 1).tokens;
     fleet.read_all(winners_first).answer();
