@@ -26,3 +26,6 @@ A resume always gets the old answer.
 **What is left, and why.** Take an open with the old body, 62 s after the end, while a gateway is silent. In one history it is a new request. In another its client has been retrying at the silent gateway all along. The table and every node in reach see the same in both.
 So one of the two gets what it should not. For an answer that was cut short, a second text is the worse harm, and the ID is not free: `an_id_is_free_after_its_minute_though_its_answer_was_cut_short_beside_a_dead_gateway`.
 `an_id_is_free_after_its_minute_though_a_gateway_was_out_of_touch_in_it` could be mended, if a returning gateway held opens back until its list of refused IDs was in the table. That has not been built.
+
+Grace is also too short in one case, which seeds 12000920539 and 12000921338 show, as they did before this change. A retry can lie unread at a gateway that is paused past its lease: `an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease`.
+Thirty minutes more for every answer would mend that, and leave IDs unfree for as long after any gateway's death. A third period, for resumes alone, would not. It has not been built.

@@ -406,6 +406,17 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "cannot be")]
+    fn an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        // Its resume lies unread in this one's socket.
+        fleet.gateways.remove("g1");
+        fleet.run(900 * SECOND);
+        fleet.rest("g0", &start).answer();
+    }
+
+    #[test]
     #[should_panic(expected = "it got another text")]
     fn an_answer_outlives_a_crash_of_its_gateway_and_then_the_table() {
         let mut fleet = Fleet::new(&PAIR);
