@@ -428,3 +428,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An outage after a short term was not counted](an-outage-after-a-short-term-was-not-counted.md)
 - [An upgrade lost the last copy of a sampled answer](an-upgrade-lost-the-last-copy.md)
 - [Faults that were admitted, with no row](faults-that-had-no-row.md)
+- [A client that waited at a gateway with no lease](a-client-at-a-gateway-with-no-lease.md)
+- [What fresh seeds still find](what-fresh-seeds-still-find.md)

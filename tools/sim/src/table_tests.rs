@@ -506,8 +506,40 @@ fn no_request_is_refused_when_both_followers_lose_packets_to_their_leader() {
     }
 }
 
+/// Its resume goes to a gateway that is frozen, and that has lost its lease by then.
+#[test]
+fn a_sampled_answer_is_kept_for_a_client_that_waits_at_a_gateway_with_no_lease() {
+    let mut scenario =
+        Scenario::roomy(3, 2).with_lease(10).streaming(SECOND, 30_000..30_001, 1, None);
+    scenario.setup.engine = Engine::Sampling;
+    scenario.scripts[0].plan.conduct.retry_after_tokens = Some(2);
+    let record = &scenario.with(1000..200_000, Harm::Freeze(FIRST)).records()[0];
+    assert_eq!(record.fate(), Fate::Complete);
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "there was no table")]
+    fn a_table_serves_though_its_voters_reach_each_other_only_through_a_new_replica() {
+        let scenario = Scenario::roomy(3, 2).asking(30_000..30_001, None);
+        let (from, to) = ([scenario.replica(0)].into(), [scenario.replica(1)].into());
+        let restart = Harm::Kill(scenario.replica(2));
+        let cut = Harm::Partition { from, to, both_ways: true };
+        let mut world = scenario.with(1000..1100, restart).with(1050..60_000, cut).world(false);
+        world.run_until(Duration::from_secs(40));
+        assert_eq!(world.clients.tally.records[0].fate(), Fate::Complete, "there was no table");
+    }
+
+    #[test]
+    #[should_panic(expected = "Error(Conflict) without cause")]
+    fn a_stream_outlives_the_reuse_of_an_id_that_a_new_table_had_forgotten() {
+        let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 120, None);
+        let cut = scenario.cut_off(SECOND);
+        let scenario = scenario.clashing(FIRST, 75_000..75_001).with(1000..90_000, cut);
+        scenario.losing_every_replica(2000..2100).must_pass();
+    }
 
     /// Only its decode could have told whether another gateway took it over, in the lost table.
     #[test]

@@ -34,7 +34,7 @@ fn seeds_that_once_failed_pass() {
     let of_races = [8_812_004_792, 8_812_005_844, 30_274_731_548, 710_880_006_565];
     let of_waits = [500_000_003_300, 500_000_005_197, 700_000_004_605, 700_000_022_098];
     let of_rivals = [13_041_000_130, 13_041_002_557, 13_041_003_100];
-    let of_backups = [501_041_002_207, 810_000_006_648];
+    let of_backups = [501_041_002_207, 810_000_006_648, 12_041_003_568];
     for seed in [&others[..], &of_gateways, &of_races, &of_waits, &of_rivals, &of_backups].concat()
     {
         let sweep = sweep(seed..seed + 1, 1, || ());

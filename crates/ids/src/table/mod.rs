@@ -158,6 +158,11 @@ impl Table {
                     for key in lease.held.all.clone() {
                         self.records.update(now, key, |it| it.keep_until(now + GRACE_MAX));
                     }
+                    // So may those that have come to it since, for any other answer.
+                    self.records
+                        .grace
+                        .iter_mut()
+                        .for_each(|it| it.extend(now, (Duration::ZERO, GRACE_MAX)));
                     self.end_lease(id, notices);
                 }
                 None => _ = self.leases.remove(&id),
