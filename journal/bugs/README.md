@@ -430,3 +430,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Faults that were admitted, with no row](faults-that-had-no-row.md)
 - [A client that waited at a gateway with no lease](a-client-at-a-gateway-with-no-lease.md)
 - [What fresh seeds still find](what-fresh-seeds-still-find.md)
+- [A pause that counted as a lost gateway](a-pause-that-counted-as-a-lost-gateway.md)

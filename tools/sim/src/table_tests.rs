@@ -506,6 +506,16 @@ fn no_request_is_refused_when_both_followers_lose_packets_to_their_leader() {
     }
 }
 
+#[test]
+fn a_sampled_answer_outlives_its_decode_and_the_table_while_its_gateway_is_paused() {
+    let mut scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 10, None);
+    scenario.setup.engine = Engine::Sampling;
+    for worker in scenario.setup.workers() {
+        scenario = scenario.with(3100..3200, Harm::Kill(worker));
+    }
+    scenario.with(3000..8000, Harm::Freeze(SECOND)).losing_every_replica(3100..3200).must_pass();
+}
+
 /// Its resume goes to a gateway that is frozen, and that has lost its lease by then.
 #[test]
 fn a_sampled_answer_is_kept_for_a_client_that_waits_at_a_gateway_with_no_lease() {

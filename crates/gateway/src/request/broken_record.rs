@@ -122,13 +122,12 @@ impl Request {
 
     pub(super) fn needs_proof(&self, context: &Context) -> bool {
         let (ids, swaps) = (&context.ids, &self.details.swaps);
-        let has_lost_a_gateway = ids.has_lost_a_gateway_since(swaps.sole_at);
         let may_be_lost = match swaps.shared.map(|it| it.taker) {
-            Some(Taker::Listed) => has_lost_a_gateway,
+            Some(Taker::Listed) => ids.has_lost_a_gateway_since(swaps.sole_at),
             // It may be newer than the roster.
             Some(Taker::Adopting | Taker::Unknown) => true,
             // Clients leave a gateway that stands still, and word of that may have died with the decode.
-            None => has_lost_a_gateway && ids.has_slept_through_a_loss_since(swaps.sole_at),
+            None => ids.has_slept_through_a_loss_since(swaps.sole_at),
         };
         (may_be_lost || ids.has_been_away_since(swaps.sole_at)) && self.is_unproven(context)
     }

@@ -20,6 +20,8 @@ pub(super) struct Roster {
     missing: BTreeMap<LeaseId, Duration>,
     /// The latest such time of those that are waited for no more.
     lost_at: Duration,
+    /// When it last joined a table with a list that was out of date.
+    unsure_at: Duration,
     refreshed_at: Option<Duration>,
 }
 
@@ -29,7 +31,7 @@ impl Roster {
         self.lost_at = lost.map(|(_, since)| since).fold(self.lost_at, Duration::max);
         // A gateway may have come and gone unseen.
         if self.listed_at.take().is_none_or(|it| now > it + SILENT_AFTER) {
-            self.lost_at = now;
+            self.unsure_at = now;
         }
         let known =
             self.present.drain(..).map(|(it, _)| it).chain(mem::take(&mut self.met).into_keys());
@@ -62,6 +64,10 @@ impl Roster {
     }
 
     pub(super) fn has_lost_any_since(&self, time: Duration) -> bool {
+        self.unsure_at > time || self.has_lost_a_known_one_since(time)
+    }
+
+    pub(super) fn has_lost_a_known_one_since(&self, time: Duration) -> bool {
         self.missing.values().chain([&self.lost_at]).any(|&since| since > time)
     }
 }

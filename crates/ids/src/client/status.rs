@@ -80,9 +80,9 @@ impl Client {
         self.roster.meet(now, gateway);
     }
 
-    /// Whether a table has since been lost while this gateway was paused, or had only just woken.
+    /// Whether a table has since been lost with a gateway that this one knew, while this one was paused or had only just woken.
     pub fn has_slept_through_a_loss_since(&self, time: Duration) -> bool {
-        self.overslept_at > time
+        self.overslept_at > time && self.roster.has_lost_a_known_one_since(time)
     }
 
     /// Whether a table may since have been lost with a gateway that has not come back.
