@@ -10,10 +10,12 @@ A `<think>` in the user's message used the budget up, so the start of a plain an
 **Options.** A hook in the sampler would give the right answer. But vLLM has two samplers, and the one for GPUs does this in a kernel that we cannot test.
 A 400 for a prompt that quotes the tag would refuse every later turn of that conversation.
 
-**The fix.** [The gateway](../../crates/openai/src/vllm/thinking.rs) raises the engine's budget by the tokens that follow a tag in the prompt, and takes it away where the answer can have no reasoning.
-It counts as vLLM does, and an end that comes into the body just as the budget runs out is an error.
+**The fix.** [The gateway](../../crates/openai/src/vllm/thinking.rs) counts as vLLM does, and an end that comes into the body just as the budget runs out is an error. It takes the budget away where the answer begins in its body.
+After a tag in the prompt, it raises the engine's budget by the tokens that follow, if the answer must begin with reasoning. If the model may choose, it gives a budget of 0, so the reasoning ends before anything is written.
 
-**The cost.** Such an answer fails, where it should simply go on. A prompt with a budget is read once more, from its end to its last tag. A sampler that counts anew from the model's own tag allows more than the budget after a quote.
+**Wrong guess.** We first raised the budget in both cases. Another independent check showed that a direct answer then ran into it and failed, where a distant quote had done no harm before.
+
+**The cost.** An answer that quotes the tag can fail, where it should simply go on: under a grammar, as `unavailable`. A model that may choose does not reason after a quote. A prompt with a budget is read once more, from its end to its last tag.
 
 **Still open.** Reasoning that begins with no tag is not limited. To force its end would make reasoning of an answer that had none.
 

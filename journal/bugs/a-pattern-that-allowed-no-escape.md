@@ -25,5 +25,8 @@ Where xgrammar makes rules and no automaton, the text around a match is a mark, 
 | `^(\s*\S+){1,50}$` | 5.2 | 22.3 |
 | `^(.{1,30}\s){1,30}$` | 17.9 | a 400, since the automaton is too large |
 
+**That cost was a regression**, which another independent check found. Three patterns such as `^\S{1,64}@\S{1,128}$` got a 400, and the one for fifty words timed out. Nearly all of it was the codes: for such a pattern the whole compile took 0.63 s with no escapes, 0.78 s with the short ones, and 6.15 s with codes too.
+So a pattern with a counted repeat over 8 has only the short escapes, and the table's last rows no longer hold. A model that writes `\u00e9` there is forced to another escape, which is a known issue.
+
 **The tests.** `test_a_pattern_in_json_may_match_what_needs_an_escape`, `test_the_text_around_a_match_between_tags_may_have_a_quote` and three new cases of `test_the_text_around_a_match_may_have_escapes` failed before.
 `test_random_patterns_allow_only_what_they_match` now demands in JSON just what Python matches, and not a part of it. That failed before too.

@@ -13,6 +13,8 @@
 
 **Wrong guess.** A listed number as a range of one value needs no new code. But a model that began `7` would be forced on to `7e-1`, and thirty such values would pass a trial's limit.
 
+**Two mistakes of the fix**, which another independent check found. Only numbers under 0.01 had an exponent, so `1e-2` was forced on to a neighbour's `1e-03`: now all of a list have one, or none. And the keywords were filled in before the schema was judged, so an argument that is a string or an object got a 400 for rules that its client had not written.
+
 **The cost.** A tool whose parameters are `{"type": "object", "properties": {}}` may now be given arguments, as its schema says. `additionalProperties: false` forbids them.
 
 **Still open.**

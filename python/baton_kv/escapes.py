@@ -14,13 +14,15 @@ import xgrammar
 
 from .lengths import JSON_RULES, written
 from .letters import Ranges, complement, has, ranges_of, text_of, without
-from .patterns import ANY_TEXT, ATOM, PADDING, respelled
+from .patterns import ANY_TEXT, ATOM, PADDING, has_a_long_repeat, respelled
 
 # What a JSON string cannot hold without an escape.
 ESCAPED = '"\\' + "".join(map(chr, range(32)))
 SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', '"\\/bfnrt', strict=True))
 SURROGATES = [(0xD800, 0xDFFF)]
 PAIR = r"[dD][89abAB][0-9a-fA-F][0-9a-fA-F]\\u[dD][c-fC-F][0-9a-fA-F][0-9a-fA-F]"
+# Each counted place has states of its own, and codes such as `\u00e9` take seven times as long to compile.
+REPEATS_WITH_CODES_MAX = 8
 
 AUTOMATON = re.compile(r'Regex\(("(?:\\.|[^"\\])*"), json_string=true\)')
 RULE = re.compile(r"^(\S+) ::= .*$", re.MULTILINE)
@@ -31,7 +33,8 @@ def with_escapes_in_patterns(rules: str) -> str:
 
     def encoded(automaton: re.Match[str]) -> str:
         pattern = text_of(automaton[1]).replace(PADDING, ANY_TEXT)
-        return f"Regex({json.dumps(ATOM.sub(lambda it: spellings(it[0]), pattern))})"
+        has_codes = not has_a_long_repeat(pattern, REPEATS_WITH_CODES_MAX)
+        return f"Regex({json.dumps(ATOM.sub(lambda it: spellings(it[0], has_codes), pattern))})"
 
     return _with_any_text_for_padding(AUTOMATON.sub(encoded, rules))
 
@@ -51,7 +54,7 @@ def _with_any_text_for_padding(rules: str) -> str:
     return RULE.sub(opened, rules) + written(needed)
 
 
-def _spellings(atom: str) -> str:
+def _spellings(atom: str, has_codes: bool) -> str:
     if atom[0] not in f"[.{ESCAPED}":
         return atom
     word = _printed(respelled("regex", atom))
@@ -60,11 +63,12 @@ def _spellings(atom: str) -> str:
     plain = f"[{''.join(members)}]"
     if not any(has(ranges, it) for it in ESCAPED):
         return plain
-    # A model that may begin an escape must be able to end it as it meant to.
-    codes = [_hex(complement(complement(ranges) + SURROGATES), 4)]
-    codes += [PAIR] * has(ranges, chr(sys.maxunicode))
     escapes = [re.escape(short) for it, short in SHORT_ESCAPES.items() if has(ranges, it)]
-    escapes += [f"u({'|'.join(codes)})"]
+    # A model that may begin an escape should be able to end it as it meant to.
+    if has_codes or not escapes:
+        codes = [_hex(complement(complement(ranges) + SURROGATES), 4)]
+        codes += [PAIR] * has(ranges, chr(sys.maxunicode))
+        escapes += [f"u({'|'.join(codes)})"]
     return "(" + f"{plain}|" * (plain != "[]") + rf"\\({'|'.join(escapes)}))"
 
 

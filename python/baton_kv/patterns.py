@@ -63,8 +63,8 @@ def _branches(pattern: str) -> list[list[str]]:
     return branches
 
 
-def has_a_long_repeat(pattern: str) -> bool:
-    return any(int(it) > REPEATS_MAX for it in re.findall(r"[{,]\s*(\d+)", pattern))
+def has_a_long_repeat(pattern: str, count_max: int = REPEATS_MAX) -> bool:
+    return any(int(it) > count_max for it in re.findall(r"[{,]\s*(\d+)", pattern))
 
 
 def _with_patterns_respelled(schema: Schema) -> Schema:

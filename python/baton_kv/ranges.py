@@ -83,26 +83,29 @@ def with_ranges(rules: str) -> str:
         return name
 
     def spelled(mark: re.Match[str]) -> str:
-        bits = map(int, re.findall(r"-?\d+", mark[1]))
-        return _either(_spellings(*struct.unpack("d", struct.pack("q", it))) for it in bits)
+        bits = [*map(int, re.findall(r"-?\d+", mark[1]))]
+        doubles = struct.unpack(f"{len(bits)}d", struct.pack(f"{len(bits)}q", *bits))
+        numbers = [Decimal(repr(it)) for it in doubles]
+        # All or none, or `1e-` could go on only to another number. None if they are all short,
+        # or a model that began `7` would be forced on to `7e-1`.
+        has_exponents = any(abs(it.adjusted()) > 2 for it in numbers)
+        return _either(_spellings(it, has_exponents) for it in numbers)
 
     return LISTED.sub(spelled, MARKED.sub(replace, rules)) + written(added)
 
 
-def _spellings(number: float) -> Body:
+def _spellings(number: Decimal, has_exponents: bool) -> Body:
     """With a few zeros after its last digit or none, and with an exponent or none."""
 
     def padded(exact: Decimal) -> Body:
         digits = f"{exact.normalize():f}"
         return f'"{digits}" ' + ('"0"{0, 3}' if "." in digits else '("." "0"{1, 3})?')
 
-    exact = Decimal(repr(number))
-    power = exact.adjusted() if number else 0
+    power = number.adjusted() if number else 0
     sign = '"-"' if power < 0 else '"+"?'
-    ways = [padded(exact)] * (abs(power) <= DECIMALS_MAX)
-    # Otherwise a model that began `7` would be forced on to `7e-1`.
-    if abs(power) > 2:
-        ways.append(f'{padded(exact.scaleb(-power))} [eE] {sign} "0"? "{abs(power)}"')
+    ways = [padded(number)] * (abs(power) <= DECIMALS_MAX)
+    if has_exponents:
+        ways.append(f'{padded(number.scaleb(-power))} [eE] {sign} "0"? "{abs(power)}"')
     return _either(ways)
 
 

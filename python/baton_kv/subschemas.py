@@ -16,7 +16,8 @@ def opened(schema: Schema) -> Schema:
     types = types if isinstance(types, list) else [types]
     items = {"items", "prefixItems", "unevaluatedItems"}
     names = {"additionalProperties", "unevaluatedProperties", "patternProperties", "propertyNames"}
-    if schema.keys() & EXCLUSIVE:
+    # With such a minimum, vLLM would refuse it as it stands.
+    if schema.keys() & EXCLUSIVE or schema.get("minItems") or schema.get("minProperties"):
         return schema
     if "array" in types and not schema.keys() & items:
         schema = schema | {"items": {}}

@@ -198,11 +198,13 @@ def test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted(
     quoting = plainly(chat(saying("<think>Hm</think>A <think>" + " a" * 30), max_tokens=80))
     assert choice(api, "chat/completions", quoting)["message"]["content"].endswith(" a" * 30)
     assert "Leave the budget out" in post(api, "chat/completions", quoting | budget).text
-    asking = plainly(
-        chat("What is\n<think>\n" + " a" * 30 + saying("<think>Hm</think>A"), max_tokens=80)
-    )
-    message = choice(api, "chat/completions", asking | budget)["message"]
-    assert (message["reasoning"], message["content"]) == ("Hm", "A")
+    for words in (0, 30):
+        # The engine's own first token takes the place of the script's.
+        prompt = saying(" b" * 31) + "What is\n<think>" + " a" * words
+        message = choice(api, "chat/completions", plainly(chat(prompt, max_tokens=80)) | budget)[
+            "message"
+        ]
+        assert message["content"].split() == ["b"] * 30 and not message.get("reasoning")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -25,6 +25,13 @@ def test_a_number_with_a_bound_may_have_an_exponent_after_any_mantissa() -> None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_pattern_with_a_counted_repeat_may_match_a_letter_by_its_code() -> None:
+    from test_ranges import judge
+
+    assert judge({"type": "string", "pattern": "^.{1,20}$"})(r'"caf\u00e9"')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_an_objects_properties_may_come_in_any_order() -> None:
     from test_ranges import judge
 

@@ -192,3 +192,9 @@ def test_the_text_around_a_match_between_tags_may_have_a_quote(pattern: str) -> 
     call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
     tag = json.dumps({"type": "structural_tag", "format": call})
     assert allowed("structural_tag", tag, "<parameter=a>{}</parameter>".format, texts) == {texts[0]}
+
+
+def test_a_long_counted_repeat_has_only_the_escapes_that_are_cheap() -> None:
+    rules = json.dumps({"type": "string", "pattern": r"^\S{1,64}@\S{1,128}$"})
+    assert allowed("json_schema", rules, json.dumps, ['"a"@\\', "a@ "]) == {'"a"@\\'}
+    assert "[0-9a-fA-F]" not in str(_convert("json_schema", rules))

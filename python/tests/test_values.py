@@ -25,6 +25,7 @@ def test_a_listed_number_is_allowed_as_it_is_usually_written():
     rules = {"type": ["number", "null"], "enum": [0.7, 0.75, 1, 1.5, -9.99, 1e-7, 0, None]}
     right = "0.7 0.70 0.75 1 1.0 1.5 -9.99 1e-7 1e-07 0.0000001 0 0.0 null".split()
     check(rules, right, "0.6 0.71 7 1. 9.99 1e-8 0.69999999999999996 15".split())
+    check({"type": "number", "enum": [0.001, 0.01, 0.1]}, ["1e-3", "1e-2", "1e-1"], ["1e-4"])
     check({"type": "number", "const": 0.3}, ["0.3"], ["0.30001", "3"])
 
 
@@ -40,6 +41,13 @@ def test_an_array_or_object_with_no_word_on_its_parts_may_have_any():
     check({"type": "object", "properties": {}}, ['{"k": 1}', "{}"], ["[]"])
     check({"type": "object", "maxProperties": 1}, ['{"k": 1}'], ['{"k": 1, "l": 2}'])
     check({"type": "object", "properties": {}, "additionalProperties": False}, ["{}"], ['{"k": 1}'])
+
+
+def test_an_argument_may_be_a_string_or_any_object_or_array():
+    rules = {"properties": {"a": {"type": ["string", "object", "array"]}}}
+    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
+    is_allowed = judge({"type": "structural_tag", "format": call}, "structural_tag")
+    assert all(is_allowed(f"<parameter=a>{it}</parameter>") for it in ["x", "[1]", '{"k": 1}'])
 
 
 URIS = ["s3://bucket/k", "https://u:p@[2001:db8::1]:80/a%20b?c=/d#e", "mailto:a@b", "file:///a//b"]

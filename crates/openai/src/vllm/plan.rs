@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::demands::{Calls, Demands, Function, Grammar};
 use super::marks::{Marks, text_of};
 use super::samples::Samples;
-use super::thinking::{Thinking, tokens_after_open_tag};
+use super::thinking::{Thinking, engines_budget};
 use crate::dialect::{WantedLogprobs, escape};
 
 /// A prompt's last tag, and the whitespace after it, are within so many tokens.
@@ -193,11 +193,9 @@ impl Parsers {
     ) -> Option<u64> {
         let reasoning = plan.setup.reasoning?;
         let texts = prompt.iter().rev().map(|&it| text_of(vocabulary, &self.special_tokens, &[it]));
-        let after_quote = (reasoning.begins_in != BeginsIn::OpenReasoning)
-            .then(|| tokens_after_open_tag(reasoning.format, texts))
-            .flatten();
-        plan.thinking = Some(Thinking::new(reasoning, budget, after_quote.is_some()));
-        Some(budget.saturating_add(after_quote.unwrap_or(0)))
+        let budget = engines_budget(reasoning, budget, texts)?;
+        plan.thinking = Some(Thinking::new(reasoning, budget));
+        Some(budget)
     }
 
     fn reasoning(

@@ -32,14 +32,12 @@ enum Place {
 }
 
 impl Thinking {
-    /// `is_quoted`: the prompt has a tag that nothing ends.
-    pub(super) fn new(reasoning: Reasoning, budget: u64, is_quoted: bool) -> Self {
+    pub(super) fn new(reasoning: Reasoning, budget: u64) -> Self {
         let place = match reasoning.begins_in {
             BeginsIn::OpenReasoning | BeginsIn::Reasoning => Place::Reasoning,
             BeginsIn::Body | BeginsIn::Either => Place::Start,
         };
-        let since_quote = is_quoted.then_some(0);
-        Self { format: reasoning.format, budget, place, since_quote, tail: Vec::new() }
+        Self { format: reasoning.format, budget, place, since_quote: None, tail: Vec::new() }
     }
 
     pub(crate) fn check(
@@ -49,7 +47,7 @@ impl Thinking {
         marks: &Marks,
     ) -> Result<(), Error> {
         let text = text_of(vocabulary, &marks.special_tokens, &[token]);
-        let why = "The budget for thinking has put the end of the reasoning into the answer, since the prompt or the answer quotes its start. Leave the budget out.";
+        let why = "The budget for thinking has put the end of the reasoning into the answer, which quotes its start. Leave the budget out.";
         if self.is_forced(&text) { Err(Error::invalid(None, why)) } else { Ok(()) }
     }
 
@@ -60,8 +58,7 @@ impl Thinking {
         let mut is_forced = false;
         for &byte in text {
             self.tail.push(byte);
-            let may_be = |tag: &[u8]| tag.starts_with(self.tail.trim_ascii_start());
-            if self.place == Place::Start && !may_be(start) && !may_be(end) {
+            if self.place == Place::Start && !start.starts_with(self.tail.trim_ascii_start()) {
                 self.place = Place::Body;
             }
             if self.tail.ends_with(end) {
@@ -80,10 +77,24 @@ impl Thinking {
     }
 }
 
-/// How many tokens of a prompt follow a tag that starts reasoning, if nothing ends that.
-///
-/// `texts` are those of its tokens, from the last to the first.
-pub(super) fn tokens_after_open_tag(
+/// What vLLM must be given to keep an answer to `budget`. `texts` are those of the prompt's tokens, from the last to the first.
+pub(super) fn engines_budget(
+    reasoning: Reasoning,
+    budget: u64,
+    texts: impl Iterator<Item = Vec<u8>>,
+) -> Option<u64> {
+    let after_quote = || tokens_after_open_tag(reasoning.format, texts);
+    match reasoning.begins_in {
+        BeginsIn::OpenReasoning => Some(budget),
+        BeginsIn::Reasoning => Some(budget.saturating_add(after_quote().unwrap_or(0))),
+        // After a quote it would count an answer that has no reasoning, so that is ended at once.
+        BeginsIn::Either => Some(after_quote().map_or(budget, |_| 0)),
+        BeginsIn::Body => None,
+    }
+}
+
+/// How many tokens follow a tag that starts reasoning, if nothing ends that.
+fn tokens_after_open_tag(
     format: &ReasoningFormat,
     texts: impl Iterator<Item = Vec<u8>>,
 ) -> Option<u64> {
@@ -115,20 +126,27 @@ mod tests {
 
     #[test]
     fn only_an_end_that_follows_a_quoted_tag_by_the_budget_is_taken_for_forced() {
-        for (begins_in, is_quoted, text, is_forced) in [
-            (BeginsIn::Either, false, "\n|<th|ink>|a|b|c|d|e|</think>|f", false),
-            (BeginsIn::Either, true, "<think>|a|b|c|d|e|</think>|f", false),
-            (BeginsIn::Either, true, "a|b|c|d|e|</think>", true),
-            (BeginsIn::Either, true, "\n|\n|\n|</|think>|a", false),
-            (BeginsIn::Either, false, "a|b|c|d|e|</think>", false),
-            (BeginsIn::Body, false, "a|<think>|a|b|c|d|e|</|think>", true),
-            (BeginsIn::OpenReasoning, false, "<think>|a|<think>|b|c|d|e|f|</think>|g", false),
-            (BeginsIn::OpenReasoning, false, "</think>|<think>|a|b|c|d|e|</think>", true),
-            (BeginsIn::OpenReasoning, false, "</think>|<think>|a|</think>|b|c|d|</think>", false),
+        for (begins_in, text, is_forced) in [
+            (BeginsIn::Either, "\n|<th|ink>|a|b|c|d|e|</think>|f", false),
+            (BeginsIn::Either, "a|b|c|d|e|</think>", false),
+            (BeginsIn::Either, "a|<think>|a|b|c|d|e|</|think>", true),
+            (BeginsIn::OpenReasoning, "<think>|a|<think>|b|c|d|e|f|</think>|g", false),
+            (BeginsIn::OpenReasoning, "</think>|<think>|a|b|c|d|e|</think>", true),
+            (BeginsIn::OpenReasoning, "</think>|<think>|a|</think>|b|c|d|</think>", false),
         ] {
             let reasoning = Reasoning { format: format(), begins_in, ends_at_token: true };
-            let mut thinking = Thinking::new(reasoning, 5, is_quoted);
+            let mut thinking = Thinking::new(reasoning, 5);
             assert_eq!(tokens(text).any(|it| thinking.is_forced(&it)), is_forced, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_quote_in_the_prompt_never_has_the_engine_count_an_answer_for_reasoning() {
+        for (begins_in, budget) in
+            [(BeginsIn::Reasoning, Some(7)), (BeginsIn::Either, Some(0)), (BeginsIn::Body, None)]
+        {
+            let reasoning = Reasoning { format: format(), begins_in, ends_at_token: true };
+            assert_eq!(engines_budget(reasoning, 5, tokens("<think>|a|b").rev()), budget);
         }
     }
 

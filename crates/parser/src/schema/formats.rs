@@ -44,7 +44,7 @@ impl Walk<'_> {
             }
             "uri" | "uri-reference" => concat!(r"^[A-Za-z][A-Za-z\d+.-]*:", after_scheme!()),
             "uri-template" => {
-                r#"^([^\x00-\x20\x7f"'%<>\\^`{|}]|%[\dA-Fa-f]{2}|\{[+#./;?&]?[\w%][\w%.,:*]*\})*$"#
+                r#"^([^\x00-\x20\x7f"'%<>\\^`{|}]|%[\dA-Fa-f]{2}|\{[+#./;?&=,!@|]?[\w%][\w%.,:*]*\})*$"#
             }
             _ => return Ok(true),
         };

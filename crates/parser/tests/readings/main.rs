@@ -511,7 +511,7 @@ fn a_format_is_checked_in_a_call_that_no_grammar_held() {
         ("uuid", "123e4567-e89b-12d3-a456-426614174000", "123e4567e89b12d3a456426614174000"),
         ("uri", "https://a.example/b%20c?d=e#f", "/b"),
         ("uri-reference", "../b#c", "b c"),
-        ("uri-template", "/a/{b}{?c,d*}", "/a/{b"),
+        ("uri-template", "/a/{b}{?c,d*}{@e}", "/a/{b"),
     ] {
         let schema =
             json!({"properties": {"x": {"anyOf": [{"format": format}, {"type": "null"}]}}});
