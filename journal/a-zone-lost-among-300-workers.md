@@ -17,4 +17,7 @@ The fake model ran twice, with the fleet and its load generator on six cores tha
 
 The second run's load generator was up to 200 ms late, so it was probably short of CPU. It had no control, so that is not shown.
 
+The simulator ran that fleet at load 1.0, at bda13351, with `--warmup 20 --duration 60 --drain 3 --seed 6203` and default pages. 10,713 streams resumed and none failed, and the longest pause was 2.1 s.
+Requests were 99% good after 1 s, but long prompts were not within the 40 s. That took seven minutes of CPU, so it is no test.
+
 **Still untested:** thousands of workers, agents' contexts, an engine that samples at this size, and an upgrade at this size.

@@ -431,3 +431,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A client that waited at a gateway with no lease](a-client-at-a-gateway-with-no-lease.md)
 - [What fresh seeds still find](what-fresh-seeds-still-find.md)
 - [A pause that counted as a lost gateway](a-pause-that-counted-as-a-lost-gateway.md)
+- [A gateway flooded its decode with echoes](echoes-that-asked-for-echoes.md)

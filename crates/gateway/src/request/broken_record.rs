@@ -22,6 +22,9 @@ use crate::takeover::Takeover;
 /// While the table is away, a stream keeps its proof this fresh, in case its decode is gone by the return.
 const ECHO_INTERVAL: Duration = Duration::from_secs(5);
 
+/// An echo may leave the stream in doubt, as when its holder is silent. Its reply must not ask for the next.
+const ECHO_INTERVAL_MIN: Duration = Duration::from_millis(10);
+
 impl Request {
     /// Its stream, if the table or its next swap needs to hear that this gateway still has that.
     pub(super) fn doubted_stream(&self, context: &Context) -> Option<Stream> {
@@ -43,7 +46,10 @@ impl Request {
             let asked = self.ask_decode(context, decode, Priority::Running);
             self.enter(context, State::Detaching(asked));
         }
-        if let Some(stream) = self.doubted_stream(context) {
+        if context.now >= self.details.swaps.next_echo_at
+            && let Some(stream) = self.doubted_stream(context)
+        {
+            self.details.swaps.next_echo_at = context.now + ECHO_INTERVAL_MIN;
             context
                 .router
                 .tell(stream.decode, Call::Echo(stream.id, context.now.as_nanos() as u64));

@@ -22,6 +22,8 @@ pub(super) struct Swaps {
     pub(super) withheld: Option<Withheld>,
     /// No other gateway had gone on from its log by then.
     pub(super) sole_at: Duration,
+    /// Its decode is asked for no echo before then.
+    pub(super) next_echo_at: Duration,
     /// Until a later version wins.
     pub(super) shared: Option<Shared>,
     /// When it last asked a decode for its log.

@@ -496,6 +496,18 @@ fn an_answer_that_is_still_being_read_keeps_its_backup_after_a_duplicate() {
     }
 }
 
+/// Its decode's word is not enough, so each reply finds the stream still in doubt.
+#[test]
+fn a_stream_that_waits_for_its_holder_under_a_new_table_does_not_flood_its_decode() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    fleet.stalled.extend(OTHERS.map(|it| (OWNER, it)));
+    fleet.lose_the_table();
+    fleet.run(3 * SECOND);
+    assert!((1..500).contains(&fleet.echoes), "it asked for {} echoes", fleet.echoes);
+    fleet.heal();
+    fleet.read_all(client).answer();
+}
+
 mod known_issues {
     use super::*;
 

@@ -62,6 +62,8 @@ pub struct Fleet {
     pub is_refusing: bool,
     /// How many changes of owner the table has been asked for.
     pub swaps: usize,
+    /// How many echoes workers have been asked for.
+    pub echoes: usize,
     /// The next swap stalls its gateway's link to the table.
     pub stalls_at_a_swap: bool,
     pub clients: BTreeMap<ClientId, Client>,
@@ -139,6 +141,7 @@ impl Fleet {
             write_delay: Duration::ZERO,
             is_refusing: false,
             swaps: 0,
+            echoes: 0,
             stalls_at_a_swap: false,
             clients: BTreeMap::new(),
             serial: 0,
@@ -416,6 +419,7 @@ impl Fleet {
         match (message, id, self.gateways.get_mut(from)) {
             _ if self.unplugged.is_some_and(|it| [from, to].contains(&it)) => {}
             (Message::Call(call), ..) => {
+                self.echoes += usize::from(matches!(*call, Call::Echo(..)));
                 self.workers.entry(to).and_modify(|(it, _)| it.call(now, caller, *call));
             }
             (Message::ToPeer(call), ..) if self.slow != Some(to) => {
