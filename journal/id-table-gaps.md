@@ -129,4 +129,17 @@ On 16 and on 8 free cores, all 30 passed. We took the cause to be a request's 12
 
 Contention alone does not do it. Beside 80 busy loops on four cores, a default `baton up` refused nothing in five runs of 15 s at 40 requests a second.
 Giving the replicas a scheduler slice of 0.1 ms took a first token's median from 144 and 148 ms to 128 and 134, which is not worth a system call that only new kernels have.
-So the cause is still unknown. Those tests may have run at the lowest priority, which leaves a process a seventieth of a share.
+Those tests may have run at the lowest priority, which leaves a process a seventieth of a share.
+
+A later experiment, at bda13351, starved one role at a time. `baton up --decode 2` shared one core with eight busy loops, and had 200 requests with an ID and 200 with none, in 10 s. Each row is one run.
+
+| At the lowest priority | With an ID | With none |
+|---|---|---|
+| Nothing | All served | All served |
+| The replicas | **200 `unavailable`** | All served |
+| The gateway | 42 `unavailable`, 158 `busy` | 157 `busy` |
+| The workers | 154 `busy` | 145 `busy` |
+
+So the cause is the wait for the table, as we first took it to be. Only starved replicas give `unavailable` alone, and only to requests with an ID, which most tests send.
+Busy loops of the same priority do not starve them, since the scheduler runs a process that mostly sleeps first. What starved them in that run of 30 is not recorded.
+The refusal is what I2 demands, so the product has nothing to fix, and the tests need cores of their own.
