@@ -211,7 +211,7 @@ mod tests {
 
     #[test]
     fn a_keeper_is_forgotten_sooner_only_if_its_own_table_hears_its_successor() {
-        let [old, new, survivor] = [(1, 0), (2, 0), (1, 1)].map(|(n, at)| RaftId::new(n, at));
+        let [old, new, survivor] = [(256, 0), (512, 0), (256, 1)].map(|(n, at)| RaftId::new(n, at));
         let report = Report {
             table: baton_protocol::table::TableId(1),
             members: (vec![old.0, survivor.0, RaftId::new(1, 2).0], vec![]).into(),
