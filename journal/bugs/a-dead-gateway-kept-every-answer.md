@@ -6,7 +6,7 @@
 
 **The cause.** Any silent gateway might be refusing any client's retries, so all answers had the same grace.
 
-**The fix.** A close says whether the whole answer was written, and an open whether it may be a new request. Such an open takes the ID from such an answer after its minute, unless there is a reason to think that it is a retry:
+**The attempt, which was undone.** It is in ff6b83de. A close says whether the whole answer was written, and an open whether it may be a new request. Such an open takes the ID from such an answer after its minute, unless there is a reason to think that it is a retry:
 
 | Reason | |
 |---|---|
@@ -19,13 +19,13 @@ A resume always gets the old answer.
 
 **Options.** To give such an answer no grace would lose it for a resume whose last packets were lost. To ask returning gateways which IDs they refused would be narrower. But the client's next retry can reach another gateway before that word reaches the table.
 
-**The tests.** `a_dead_gateway_keeps_no_whole_answer_from_a_new_request` and `an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace`. Three tests whose names begin with `a_whole_` guard the other side.
+**Why it was undone.** A gateway that is cut off is silent and refuses retries at once, and its clients move to another before it is back. An independent check cut one off for 15 s, from 52 s into the minute. 8 of 8 clients that had retried all along got another text and a second bill.
+That is worse than an ID that is free too late. `a_whole_answer_is_kept_while_the_gateway_that_refuses_its_retries_is_still_cut_off` guards it now.
 
-**The cost.** A client gets a new answer if its first was written whole, it retried from the start for over a minute at only a cut-off gateway, and it then asks another before that one is back. None of those retries reached the table, so none renewed the ID.
+**Why the table cannot do better.** Take an open with the old body, 62 s after the end, while a gateway is silent. In one history that gateway is dead, and this is a new request. In another it is cut off, and the client has been retrying there all along. The table and every node in reach see the same in both, so one of the two gets what it should not.
+So `a_dead_gateway_keeps_no_whole_answer_from_a_new_request` and `an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace` stay open.
 
-**What is left, and why.** Take an open with the old body, 62 s after the end, while a gateway is silent. In one history it is a new request. In another its client has been retrying at the silent gateway all along. The table and every node in reach see the same in both.
-So one of the two gets what it should not. For an answer that was cut short, a second text is the worse harm, and the ID is not free: `an_id_is_free_after_its_minute_though_its_answer_was_cut_short_beside_a_dead_gateway`.
-`an_id_is_free_after_its_minute_though_a_gateway_was_out_of_touch_in_it` could be mended, if a returning gateway held opens back until its list of refused IDs was in the table. That has not been built.
+**Leads.** A refused connection to a gateway's address shows that its process is dead, which would settle that case a minute later. And `an_id_is_free_after_its_minute_though_a_gateway_was_out_of_touch_in_it` could be mended if opens waited for a returning gateway's list of refused IDs. Neither has been built.
 
 Grace is also too short in one case, which seeds 12000920539 and 12000921338 show, as they did before this change. A retry can lie unread at a gateway that is paused past its lease: `an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease`.
 Thirty minutes more for every answer would mend that, and leave IDs unfree for as long after any gateway's death. A third period, for resumes alone, would not. It has not been built.

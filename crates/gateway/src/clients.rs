@@ -102,11 +102,6 @@ impl Clients {
         self.connected.entry(id).and_modify(|client| client.has_finished = true);
     }
 
-    /// Its key, if it has been handed the whole answer.
-    pub(crate) fn finished_key(&self, id: ClientId) -> Option<RequestKey> {
-        self.connected.get(&id).filter(|it| it.has_finished && !it.is_early).map(|it| it.key)
-    }
-
     /// The answer with that key has ended, on that stream.
     pub(crate) fn note_stream(&mut self, key: RequestKey, model: ModelId, stream: &Stream) {
         for id in Vec::from_iter(self.with(key)) {

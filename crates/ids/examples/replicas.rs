@@ -118,7 +118,7 @@ impl Gateway {
             [
                 Command::Open(id, Some(BodyDigest(key.0)), None, None),
                 Command::SetOwner { key, expected: None, owner },
-                Command::Close { key, was_admitted: true, late_by: None, was_written: None },
+                Command::Close { key, was_admitted: true, late_by: None },
             ]
         };
         let renewal = (self.next == 0).then_some(Command::Renew(0, None, None, None));

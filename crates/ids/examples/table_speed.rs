@@ -45,12 +45,7 @@ fn commands(entry: u64, lease: LeaseId) -> Vec<Command> {
         let old = id(request.wrapping_sub(OPEN_FOR_ENTRIES * REQUESTS_PER_ENTRY));
         commands.push(Command::Open(id(request), Some(BodyDigest([1; 16])), None, None));
         commands.push(Command::SetOwner { key: id(request).key, expected: None, owner });
-        commands.push(Command::Close {
-            key: old.key,
-            was_admitted: true,
-            late_by: None,
-            was_written: None,
-        });
+        commands.push(Command::Close { key: old.key, was_admitted: true, late_by: None });
     }
     commands
 }

@@ -2,9 +2,6 @@
 //!
 //! Any gateway may be refusing that client's retries, or have an error for it that cannot get through. So while one is
 //! out of touch with the table, no sampled answer is forgotten. It is kept only for its own body: any other may have its ID.
-//!
-//! An answer that was written whole is kept for resumes alone, until a silent gateway comes back and so shows that it
-//! could have refused a retry. A dead one refuses nothing.
 
 use std::time::Duration;
 
@@ -40,14 +37,6 @@ impl Grace {
         let silence = now.saturating_sub(since);
         if silence >= SILENT_AFTER {
             self.extend(now, (silence, MEMORY + silence.min(RETRANSMISSION_WAIT_MAX)));
-        }
-    }
-
-    /// The same, for a silence that may have begun before this period did.
-    pub(crate) fn note_whole_silence(&mut self, now: Duration, since: Duration) {
-        self.note_silence(now, since);
-        if now >= since + SILENT_AFTER {
-            self.since = self.since.min(since);
         }
     }
 

@@ -100,10 +100,12 @@ impl Gateway {
             let router = &self.models[ModelId::of(link)].router;
             router.still_keeps_logs(link) && router.capabilities(link).takes_logs == Some(true)
         };
+        // Or it may have the last record of the answer's ID.
+        let can_hand_on = self.ids.can_hand_on(self.clock.seen_at);
         !self.is_alone
             && self.clock.seen_at < self.served_until + baton_ids::MEMORY
             && self.retry_cache.sampled().any(|(it, expires_at)| {
-                self.clock.seen_at < expires_at && !it.kept_on.is_some_and(is_kept)
+                self.clock.seen_at < expires_at && !(can_hand_on && it.kept_on.is_some_and(is_kept))
             })
     }
 

@@ -99,11 +99,7 @@ impl Request {
     pub(super) fn open_id(&mut self, context: &mut Context, after: Option<EventId>) {
         let (chat, stream) = (&self.details.chat, after.and_then(|it| it.stream));
         let (id, body) = (chat.id(), Some(chat.body));
-        let is_first = chat.terms.first_choice.is_none() && !chat.terms.is_part_of_resume;
         let opened = match after {
-            None if is_first && chat.resume_after.is_none() => {
-                context.ids.open_from_start(context.now, id, chat.body, chat.has_new_id)
-            }
             None => context.ids.open(context.now, id, body, chat.has_new_id),
             Some(_) => context.ids.open_after(context.now, id, body, chat.has_new_id, stream),
         };

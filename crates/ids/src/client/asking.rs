@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::table::{Command, Id, Opening, Outcome};
+use baton_protocol::table::{Command, Id, Outcome};
 
 use super::hold::Grant;
 use super::output::{Error, Event};
@@ -53,12 +53,7 @@ impl Client {
         let command = match wait.question {
             Question::Open(key, stream) => {
                 let hold = &self.holds[&key];
-                Command::Open(
-                    hold.id,
-                    hold.body,
-                    stream,
-                    hold.may_be_new.then_some(Opening::FromStart),
-                )
+                Command::Open(hold.id, hold.body, stream, None)
             }
             Question::Cancel(cancel, id) => Command::Cancel(id, Some(cancel.0), None),
             Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),

@@ -28,10 +28,6 @@ pub(super) struct Hold {
     pub(super) has_begun: bool,
     /// Its only client was refused after all, and was sent nothing.
     pub(super) is_withdrawn: bool,
-    /// Its latest client is no resume, and no later choice.
-    pub(super) may_be_new: bool,
-    /// A connection has taken its whole answer.
-    pub(super) was_written: bool,
     /// Where its opens wait for room.
     pub(super) lane: Lane,
     /// An open has been submitted, so a close must be.
@@ -76,8 +72,6 @@ impl Hold {
             was_admitted: false,
             has_begun: false,
             is_withdrawn: false,
-            may_be_new: false,
-            was_written: false,
             lane: Lane::NewRequests,
             was_asked_for: false,
             opening: None,

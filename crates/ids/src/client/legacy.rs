@@ -25,6 +25,11 @@ impl Legacy {
 }
 
 impl Client {
+    /// False while it has no table, or the other gateways have yet to reach a new one.
+    pub fn can_hand_on(&self, now: Duration) -> bool {
+        self.reaches_a_leader(now) && self.table().is_some() && !self.roster.awaits_a_second()
+    }
+
     /// A table that lists no gateways has the rules of 0e5492c2, and passes nothing on.
     pub(super) fn gather_legacy(&mut self, now: Duration) {
         if self.roster.present().nth(1).is_some() {

@@ -20,14 +20,6 @@ use crate::MEMORY;
 /// While the table is behind, so many of a tenant's new requests may wait for room. Their prefills begin meanwhile.
 const TURNS_PER_TENANT_MAX: usize = 4;
 
-/// Where in its answer a request begins.
-#[derive(Clone, Copy)]
-enum Place {
-    Unknown,
-    Start,
-    Resume(Option<FirstStream>),
-}
-
 /// Holds.
 impl Client {
     /// Holds an ID, or adds the body to an upload's hold, or reads the owner again.
@@ -42,18 +34,7 @@ impl Client {
         body: Option<BodyDigest>,
         is_new: bool,
     ) -> Result<(), Error> {
-        self.open_at(now, id, body, is_new, Place::Unknown)
-    }
-
-    /// The same, for the first choice of a request that is no resume. After its ID's minute, it may get a new answer.
-    pub fn open_from_start(
-        &mut self,
-        now: Duration,
-        id: Id,
-        body: BodyDigest,
-        is_new: bool,
-    ) -> Result<(), Error> {
-        self.open_at(now, id, Some(body), is_new, Place::Start)
+        self.open_in(now, Lane::NewRequests, id, body, is_new, None)
     }
 
     /// The same, for a resume whose event id may name the ID's first stream. It goes before new requests.
@@ -65,22 +46,19 @@ impl Client {
         is_new: bool,
         stream: Option<FirstStream>,
     ) -> Result<(), Error> {
-        self.open_at(now, id, body, is_new, Place::Resume(stream))
+        self.open_in(now, Lane::Resumes, id, body, is_new, stream)
     }
 
-    fn open_at(
+    fn open_in(
         &mut self,
         now: Duration,
+        lane: Lane,
         id: Id,
         body: Option<BodyDigest>,
         is_new: bool,
-        place: Place,
+        stream: Option<FirstStream>,
     ) -> Result<(), Error> {
         self.observe(now);
-        let (lane, stream) = match place {
-            Place::Unknown | Place::Start => (Lane::NewRequests, None),
-            Place::Resume(stream) => (Lane::Resumes, stream),
-        };
         let key = id.key;
         self.check(now, key, body)?;
         let is_congested = self.session.as_ref().is_some_and(|it| it.is_congested(now));
@@ -104,7 +82,6 @@ impl Client {
         if !is_new {
             hold.opened_at = now;
         }
-        hold.may_be_new = matches!(place, Place::Start);
         if lane == Lane::Resumes {
             hold.lane = lane;
         }
@@ -152,11 +129,6 @@ impl Client {
         if let Some(hold) = self.holds.get_mut(&key) {
             hold.is_withdrawn = !hold.has_begun;
         }
-    }
-
-    /// Notes that a connection has taken the whole answer.
-    pub fn note_written(&mut self, key: RequestKey) {
-        self.holds.entry(key).and_modify(|it| it.was_written = true);
     }
 
     /// Whether the ID is this gateway's to serve, with the body that it has opened it with.
@@ -337,11 +309,10 @@ impl Client {
                 }
                 // Its swap may have won, so the table is told that none of its minute is left.
                 let (was_admitted, late_by) = (hold.is_kept(), hold.is_withdrawn.then_some(MEMORY));
-                let was_written = hold.was_written.then_some(true);
                 if hold.was_asked_for || hold.grant != Grant::Nothing {
                     self.submit(
                         now,
-                        Command::Close { key, was_admitted, late_by, was_written },
+                        Command::Close { key, was_admitted, late_by },
                         Purpose::Nothing,
                     );
                 }

@@ -59,6 +59,10 @@ impl Roster {
         !self.missing.is_empty() && self.refreshed_at.replace(now) != Some(now)
     }
 
+    pub(super) fn awaits_a_second(&self) -> bool {
+        self.present.len() == 1 && !self.missing.is_empty()
+    }
+
     pub(super) fn has(&self, gateway: LeaseId) -> bool {
         self.present.iter().any(|&(it, _)| it == gateway)
     }

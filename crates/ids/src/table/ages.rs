@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::table::{Command, Opening};
+use baton_protocol::table::Command;
 
 /// A shorter wait is not counted, so that an ID is never kept for less than its minute.
 const COUNTED_WAIT_MIN: Duration = Duration::from_millis(500);
@@ -20,7 +20,7 @@ pub(crate) fn age(command: &mut Command, waited: Duration) {
                 (report.body, report.owner, report.is_cancelled) = (None, None, false);
             }
         }
-        Command::Open(.., opening) => *opening = Some(Opening::Late),
+        Command::Open(.., is_late) => *is_late = Some(true),
         // Each names a lease or a version.
         Command::SetOwner { .. }
         | Command::Announce(_)

@@ -8,7 +8,6 @@ use minicbor::{Decode, Encode};
 
 use super::lease::Lease;
 use super::record::Record;
-use super::records::Records;
 use super::{Table, Times};
 use crate::Grace;
 
@@ -22,9 +21,9 @@ pub struct Chunk(Part);
 
 #[derive(Clone, Debug, Encode, Decode)]
 enum Part {
-    /// With [`Records::overflows_until`], and their two graces.
+    /// With [`super::records::Records::overflows_until`], and their grace.
     #[n(0)]
-    Times(#[n(0)] Times, #[n(1)] std::time::Duration, #[n(2)] Option<Grace>, #[n(3)] Option<Grace>),
+    Times(#[n(0)] Times, #[n(1)] std::time::Duration, #[n(2)] Option<Grace>),
     #[n(1)]
     Lease(#[n(0)] LeaseId, #[n(1)] Box<Lease>),
     #[n(2)]
@@ -54,8 +53,8 @@ impl Table {
         let records = records_max.clamp(1, CHUNK_RECORDS_MAX) as usize;
         let (part, next) = match place {
             Place::Start => {
-                let Records { overflows_until, grace, grace_of_written, .. } = self.records;
-                let times = Part::Times(self.times, overflows_until, grace, grace_of_written);
+                let times =
+                    Part::Times(self.times, self.records.overflows_until, self.records.grace);
                 (times, Some(Place::AfterLease(None)))
             }
             Place::AfterLease(last) => self.lease_after(last, records),
@@ -84,8 +83,8 @@ impl Table {
     /// Adds a chunk to a [new](Table::new) table, which must get each chunk once, and in order.
     pub fn absorb(&mut self, Chunk(part): Chunk) {
         match part {
-            Part::Times(times, overflows_until, grace, grace_of_written) => {
-                (self.records.grace, self.records.grace_of_written) = (grace, grace_of_written);
+            Part::Times(times, overflows_until, grace) => {
+                self.records.grace = grace;
                 (self.times, self.records.overflows_until) = (times, overflows_until);
             }
             Part::Lease(id, lease) => _ = self.leases.insert(id, *lease),

@@ -8,13 +8,9 @@ use baton_protocol::{RequestKey, mix};
 
 use super::entry::{GRACE_FROM_RULES, Settings};
 use super::lease::{Lease, Stage};
-use super::record::Record;
 use super::{Notice, Table};
 use crate::MEMORY;
 use crate::grace::SILENT_AFTER;
-
-/// The end of an answer may be lost with its gateway's machine, unless that lives for so long after writing it.
-const FLIGHT: Duration = Duration::from_millis(500);
 
 impl Table {
     /// Table time is about to move on to `now`.
@@ -22,14 +18,8 @@ impl Table {
         if rules < GRACE_FROM_RULES {
             return self.records.forget_grace();
         }
-        let renewals = || self.live_leases().map(|(_, it)| it.renewed_at);
-        let [silent_since, all_silent_since] =
-            [renewals().min(), renewals().max()].map(|it| it.unwrap_or(now));
-        // No retry can have been served meanwhile, whether or not a gateway comes back.
-        self.records
-            .grace_of_written
-            .get_or_insert_default()
-            .note_whole_silence(now, all_silent_since);
+        let renewals = self.live_leases().map(|(_, it)| it.renewed_at);
+        let silent_since = renewals.min().unwrap_or(now);
         let is_crowded = self.records.len() >= limits.records_soft_max / 2;
         let grace = self.records.grace.get_or_insert_default();
         grace.note_silence(now, silent_since);
@@ -96,44 +86,6 @@ impl Table {
             report.needs_heir = None;
             notices.push(Notice::Gateway(heir, Reply::Remember(report)));
         }
-    }
-
-    /// That gateway has been heard from. If it was silent until now, it may have been refusing retries.
-    pub(super) fn note_return(&mut self, lease: LeaseId) {
-        let (now, since) = (self.times.now, self.lease(lease).renewed_at);
-        self.records.grace_of_written.iter_mut().for_each(|it| it.note_whole_silence(now, since));
-    }
-
-    /// That gateway has just closed the ID.
-    pub(super) fn note_written(&mut self, lease: LeaseId, key: RequestKey) {
-        if self.has_a_sampled_answer(key) {
-            self.records.update(self.times.now, key, |it| {
-                it.was_written = it.version().is_some_and(|it| it.lease == lease).then_some(true);
-            });
-        }
-    }
-
-    /// Whether the ID's answer is past its minute, has reached its client, and has had no retry that is known of.
-    pub(super) fn is_spent(&self, key: RequestKey) -> bool {
-        let now = self.times.now;
-        let has_arrived = |key| {
-            self.records.get(now, key).is_some_and(|it| {
-                let gateway = it.version().and_then(|it| self.leases.get(&it.lease));
-                it.was_written.is_some()
-                    && it.has_lapsed(now)
-                    && gateway.is_some_and(|by| by.renewed_at + MEMORY >= it.expires_at + FLIGHT)
-            })
-        };
-        let may_be_wanted = |it: &Record| {
-            it.may_have_a_retry(now)
-                || self
-                    .records
-                    .grace_of_written
-                    .is_none_or(|grace| grace.covers(now, it.expires_at))
-        };
-        has_arrived(key)
-            && !self.records.get(now, key).is_some_and(may_be_wanted)
-            && self.later_choices(key).into_iter().all(has_arrived)
     }
 
     pub(crate) fn has_a_sampled_answer(&self, key: RequestKey) -> bool {

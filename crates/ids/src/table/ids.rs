@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::table::{
-    FirstStream, Id, LeaseId, MadeUp, Opening, Outcome, Owner, Reply, Report, Version,
+    FirstStream, Id, LeaseId, MadeUp, Outcome, Owner, Reply, Report, Version,
 };
 use baton_protocol::{BodyDigest, RequestKey};
 
@@ -84,21 +84,18 @@ impl Table {
         lease: LeaseId,
         key: RequestKey,
         body: Option<BodyDigest>,
-        opening: Option<Opening>,
+        is_late: bool,
         notices: &mut Vec<Notice>,
     ) -> bool {
         self.forget_if_buried(key);
         let now = self.times.now;
         let record = self.records.get(now, key).filter(|it| it.is_sampled());
-        let takes_the_id = record.filter(|_| now >= self.times.opens_ids_at).is_some_and(|it| {
-            it.yields_to(now, body) || (opening == Some(Opening::FromStart) && self.is_spent(key))
-        });
-        match (takes_the_id, opening) {
-            (false, _) => {}
-            (true, Some(Opening::Late)) => return false,
-            (true, _) => self.discard(lease, &self.choices(key), notices),
+        let takes_the_id =
+            now >= self.times.opens_ids_at && record.is_some_and(|it| it.yields_to(now, body));
+        if takes_the_id && !is_late {
+            self.discard(lease, &self.choices(key), notices);
         }
-        true
+        !(takes_the_id && is_late)
     }
 
     /// Or else every answer that had ended would expire before a new table served its first resume.

@@ -197,7 +197,6 @@ impl Table {
             return notices.push(Notice::Gateway(id, Reply::LeaseEnded(table)));
         };
         let Some(applied) = lease.outcomes.receive(&batch) else { return };
-        self.note_return(id);
         let times = self.true_time(settings.rules).zip(batch.sent_at);
         let waited =
             times.map_or(Duration::ZERO, |(now, sent_at)| now.time.saturating_sub(sent_at));
@@ -224,8 +223,8 @@ impl Table {
     ) -> Outcome {
         entry::keep_to_rules(&mut command, settings.rules);
         match command {
-            Command::Open(id, body, stream, opening) => {
-                if !self.make_way(lease, id.key, body, opening, notices) {
+            Command::Open(id, body, stream, is_late) => {
+                if !self.make_way(lease, id.key, body, is_late.is_some(), notices) {
                     return Outcome::Restricted;
                 }
                 return self.open(lease, id, body, stream, settings, notices);
@@ -254,7 +253,7 @@ impl Table {
                 answered.into_iter().flatten().for_each(|it| self.end_answer(lease, it));
                 return self.renew(lease, announced_below, settings.rules);
             }
-            Command::Close { key, was_admitted, late_by, was_written } => {
+            Command::Close { key, was_admitted, late_by } => {
                 // A retry may be refused before its gateway has heard that the answer had begun.
                 let has_begun = settings.rules >= entry::BEGINNINGS_FROM_RULES
                     && self.records.get(self.times.now, key).is_some_and(|it| it.owner.is_some());
@@ -273,9 +272,6 @@ impl Table {
                     self.keep_for_retry(lease, key, notices);
                 }
                 self.close(lease, key, until, was_admitted || has_begun);
-                if was_written.is_some() && late_by.is_none() {
-                    self.note_written(lease, key);
-                }
             }
             Command::Announce(number) => self.lease(lease).announced.insert(number),
             Command::Release(ended) => {

@@ -37,9 +37,6 @@ pub(super) struct Record {
     /// Its sampled answer is kept until that second, if only for its own body.
     #[n(9)]
     kept_until_s: Option<NonZeroU32>,
-    /// Its last request ended at its owner's gateway, with the whole of its sampled answer written.
-    #[n(10)]
-    pub(super) was_written: Option<bool>,
 }
 
 /// A gateway with a connection for the ID.
@@ -50,8 +47,7 @@ struct Holder {
     /// An upload has none yet. Cancels must find it, but it keeps no other body out.
     #[n(1)]
     has_body: bool,
-    /// It found a sampled answer, and has yet to show whether it has that one's body. True if it came
-    /// within that answer's minute.
+    /// It found a sampled answer, and has yet to show whether it has that one's body.
     #[n(2)]
     may_be_retry: Option<bool>,
 }
@@ -78,7 +74,6 @@ impl Record {
             is_surplus: false,
             unanswered: None,
             kept_until_s: None,
-            was_written: None,
         }
     }
 
@@ -105,7 +100,7 @@ impl Record {
     }
 
     /// Whether no request has its body, and the last one's minute is over.
-    pub(super) fn has_lapsed(&self, now: Duration) -> bool {
+    fn has_lapsed(&self, now: Duration) -> bool {
         now >= self.expires_at && !self.is_in_use()
     }
 
@@ -113,18 +108,9 @@ impl Record {
         self.holders.iter().any(|it| it.has_body)
     }
 
-    /// Whether a request that may be its retry was refused in the last minute, or came in time and is being read.
-    pub(super) fn may_have_a_retry(&self, now: Duration) -> bool {
-        self.is_kept(now) || self.holders.iter().any(|it| it.may_be_retry == Some(true))
-    }
-
-    fn is_kept(&self, now: Duration) -> bool {
-        self.kept_until_s.is_some_and(|it| now.as_secs() < it.get().into())
-    }
-
     fn is_graced(&self, now: Duration, grace: Option<Grace>) -> bool {
         self.is_sampled()
-            && (self.is_kept(now)
+            && (self.kept_until_s.is_some_and(|it| now.as_secs() < it.get().into())
                 || self.holders.iter().any(|it| it.may_be_retry.is_some())
                 || grace.is_some_and(|it| it.covers(now, self.expires_at)))
     }
@@ -140,7 +126,7 @@ impl Record {
     }
 
     pub(super) fn forget_grace(&mut self) {
-        (self.kept_until_s, self.was_written) = (None, None);
+        self.kept_until_s = None;
         self.holders.iter_mut().for_each(|it| it.may_be_retry = None);
         self.owner.iter_mut().for_each(|it| it.is_sampled = None);
     }
@@ -161,7 +147,7 @@ impl Record {
             // Or the next answer would have this one's grace.
             self.expires_at = Duration::ZERO;
         }
-        (self.body, self.owner, self.kept_until_s, self.was_written) = (None, None, None, None);
+        (self.body, self.owner, self.kept_until_s) = (None, None, None);
     }
 
     /// Whether its body would be forgotten if its holders had refused their requests.
@@ -190,7 +176,7 @@ impl Record {
         }
         let result = self.set_body(body);
         let has_body = body.is_some() && result.is_ok();
-        let may_be_retry = (body.is_none() && self.is_sampled()).then(|| !self.has_lapsed(now));
+        let may_be_retry = (body.is_none() && self.is_sampled()).then_some(true);
         match self.holders.iter_mut().find(|it| it.lease == lease) {
             Some(it) => (it.has_body, it.may_be_retry) = (it.has_body || has_body, may_be_retry),
             None => self.holders.push(Holder { lease, has_body, may_be_retry }),
@@ -202,7 +188,6 @@ impl Record {
     pub(super) fn close(&mut self, lease: LeaseId, until: Option<Duration>, is_kept: bool) {
         let Some(index) = self.holders.iter().position(|it| it.lease == lease) else { return };
         let has_body = self.holders.remove(index).has_body;
-        self.was_written.take_if(|_| has_body);
         if let Some(until) = until.filter(|_| self.is_cancelled || (has_body && is_kept)) {
             self.expires_at = self.expires_at.max(until);
         }
@@ -211,7 +196,7 @@ impl Record {
     /// Begins the minute again, if that is the body of an answer that has begun. Returns its owner.
     pub(super) fn retry(&mut self, now: Duration, body: Option<BodyDigest>) -> Option<Owner> {
         let owner = self.owner.clone().filter(|_| body.is_some() && body == self.body)?;
-        (self.expires_at, self.was_written) = (self.expires_at.max(now + MEMORY), None);
+        self.expires_at = self.expires_at.max(now + MEMORY);
         Some(owner)
     }
 

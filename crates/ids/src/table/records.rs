@@ -35,8 +35,6 @@ pub(super) struct Records {
     pub(super) overflows_until: Duration,
     /// None under rules that have none.
     pub(super) grace: Option<Grace>,
-    /// The part of that which is also for answers that were written whole.
-    pub(super) grace_of_written: Option<Grace>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -138,7 +136,6 @@ impl Records {
 
     /// Makes them what a replica with earlier rules has, which has copied none of this.
     pub(super) fn forget_grace(&mut self) {
-        self.grace_of_written = None;
         if self.grace.take().is_some() {
             self.shards.values_mut().flat_map(Shard::values_mut).for_each(Record::forget_grace);
         }

@@ -144,5 +144,5 @@ pub fn swap(id: Id, expected: Option<&Owner>, owner: &Owner) -> Command {
 }
 
 pub fn close(id: Id, was_admitted: bool) -> Command {
-    Command::Close { key: id.key, was_admitted, late_by: None, was_written: None }
+    Command::Close { key: id.key, was_admitted, late_by: None }
 }

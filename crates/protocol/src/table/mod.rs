@@ -97,14 +97,10 @@ pub struct Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Command {
     /// Makes the lease a holder of the ID, and reads its owner. An upload has no body yet. A resume may
-    /// know the stream of an ID that its maker could not report.
+    /// know the stream of an ID that its maker could not report. The last field says that it has waited for so
+    /// long that its request has been refused, so that it takes the ID from no answer.
     #[n(0)]
-    Open(
-        #[n(0)] Id,
-        #[n(1)] Option<BodyDigest>,
-        #[n(2)] Option<FirstStream>,
-        #[n(3)] Option<Opening>,
-    ),
+    Open(#[n(0)] Id, #[n(1)] Option<BodyDigest>, #[n(2)] Option<FirstStream>, #[n(3)] Option<bool>),
     /// Replaces the owner, if that is still the expected one.
     #[n(1)]
     SetOwner {
@@ -125,9 +121,6 @@ pub enum Command {
         /// How much of that minute has passed, if the table was out of reach.
         #[n(2)]
         late_by: Option<Duration>,
-        /// A connection has taken the whole answer.
-        #[n(3)]
-        was_written: Option<bool>,
     },
     /// If it has a number, and no stream is left, the ID also stays barred until a renewal names that
     /// number, or for a minute after the lease ends. The last field is as a close's `late_by`.
@@ -152,17 +145,6 @@ pub enum Command {
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
     #[n(7)]
     Release(#[n(0)] LeaseId),
-}
-
-/// What an open may do to a sampled answer that is past its minute.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub enum Opening {
-    /// It is no resume and no later choice, so even with the same body it may be a new request.
-    #[n(0)]
-    FromStart,
-    /// It has waited for so long that its request has been refused. So it takes the ID from no answer.
-    #[n(1)]
-    Late,
 }
 
 /// What one gateway knows of an ID.

@@ -224,17 +224,6 @@ fn a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel() {
     assert_is_new(&mut fleet, &start);
 }
 
-#[test]
-fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
-    let mut fleet = Fleet::new(&NODES);
-    fleet.kill("g2");
-    fleet.whole("g0", &chat()).answer();
-    fleet.run(75 * SECOND);
-    fleet.start("g0");
-    fleet.restart_decodes();
-    fleet.whole("g1", &chat()).answer();
-}
-
 /// It was read to its end at g0 over a minute ago, and `fault` came a while after that.
 fn with_a_whole_answer(fault: fn(&mut Fleet)) -> (Fleet, Client) {
     let mut fleet = Fleet::new(&NODES);
@@ -243,15 +232,6 @@ fn with_a_whole_answer(fault: fn(&mut Fleet)) -> (Fleet, Client) {
     fault(&mut fleet);
     fleet.run(60 * SECOND);
     (fleet, whole)
-}
-
-#[test]
-fn a_dead_gateway_keeps_no_whole_answer_from_a_new_request() {
-    let faults: [fn(&mut Fleet); 2] = [|it| it.kill("g2"), |it| it.kill("g0")];
-    for fault in faults {
-        let (mut fleet, whole) = with_a_whole_answer(fault);
-        assert_is_new(&mut fleet, &whole);
-    }
 }
 
 #[test]
@@ -303,6 +283,8 @@ fn a_new_table_gets_the_latest_of_an_ids_answers() {
             let mut fleet = Fleet::new(&NODES);
             fleet.kill("g2");
             fleet.whole(first, &chat()).answer();
+            fleet.run(62 * SECOND);
+            fleet.whole(second, &chat_of("id", TokenId(11))).answer();
             fleet.run(62 * SECOND);
             let start = fleet.first_tokens(second, &next);
             lose_the_table_after_a_minute(&mut fleet);
@@ -377,6 +359,31 @@ fn another_body_that_was_refused_within_the_minute_does_not_take_the_id_later() 
     }
 }
 
+#[test]
+fn a_whole_answer_is_kept_while_the_gateway_that_refuses_its_retries_is_still_cut_off() {
+    let (mut fleet, whole) = with_a_whole_answer(|it| it.sever("g2", TABLE));
+    fleet.whole("g2", &chat()).assert_failed_with("table");
+    assert_is_kept(&mut fleet, &whole);
+}
+
+#[test]
+fn a_drain_waits_for_a_table_that_can_hand_its_answers_on() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.cut_off(TABLE);
+    fleet.gateways.get_mut("g0").unwrap().drain();
+    fleet.run(5 * SECOND);
+    assert!(!fleet.gateways["g0"].is_idle(), "it would leave with its IDs");
+    fleet.lose_the_table();
+    fleet.heal();
+    fleet.run(3 * SECOND);
+    assert!(fleet.gateways["g0"].is_idle());
+    fleet.drain("g0", SECOND);
+    fleet.lose_the_table();
+    fleet.run(63 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
 fn cancel_and_lose_the_table(fleet: &mut Fleet) {
     fleet.run(SECOND);
     fleet.cancel("g1", &chat());
@@ -407,6 +414,28 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "cannot be")]
+    fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.kill("g2");
+        fleet.whole("g0", &chat()).answer();
+        fleet.run(75 * SECOND);
+        fleet.start("g0");
+        fleet.restart_decodes();
+        fleet.whole("g1", &chat()).answer();
+    }
+
+    #[test]
+    #[should_panic(expected = "it got the old text")]
+    fn a_dead_gateway_keeps_no_whole_answer_from_a_new_request() {
+        let faults: [fn(&mut Fleet); 2] = [|it| it.kill("g2"), |it| it.kill("g0")];
+        for fault in faults {
+            let (mut fleet, whole) = with_a_whole_answer(fault);
+            assert_is_new(&mut fleet, &whole);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "cannot be")]
     fn an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease() {
         let mut fleet = Fleet::new(&PAIR);
         let start = fleet.first_tokens("g0", &chat());
@@ -426,16 +455,6 @@ mod known_issues {
         fleet.lose_the_table();
         fleet.run(63 * SECOND);
         assert_is_kept(&mut fleet, &start);
-    }
-
-    #[test]
-    #[should_panic(expected = "it got the old text")]
-    fn an_id_is_free_after_its_minute_though_its_answer_was_cut_short_beside_a_dead_gateway() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.kill("g2");
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.run(62 * SECOND);
-        assert_is_new(&mut fleet, &start);
     }
 
     #[test]
