@@ -26,6 +26,3 @@ That is worse than an ID that is free too late. `a_whole_answer_is_kept_while_th
 So `a_dead_gateway_keeps_no_whole_answer_from_a_new_request` and `an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace` stay open.
 
 **Leads.** A refused connection to a gateway's address shows that its process is dead, which would settle that case a minute later. And `an_id_is_free_after_its_minute_though_a_gateway_was_out_of_touch_in_it` could be mended if opens waited for a returning gateway's list of refused IDs. Neither has been built.
-
-Grace is also too short in one case, which seeds 12000920539 and 12000921338 show, as they did before this change. A retry can lie unread at a gateway that is paused past its lease: `an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease`.
-Thirty minutes more for every answer would mend that, and leave IDs unfree for as long after any gateway's death. A third period, for resumes alone, would not. It has not been built.

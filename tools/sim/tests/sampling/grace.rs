@@ -384,6 +384,16 @@ fn a_drain_waits_for_a_table_that_can_hand_its_answers_on() {
     assert_is_kept(&mut fleet, &start);
 }
 
+#[test]
+fn an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    // Its resume lies unread in this one's socket.
+    fleet.gateways.remove("g1");
+    fleet.run(900 * SECOND);
+    fleet.rest("g0", &start).answer();
+}
+
 fn cancel_and_lose_the_table(fleet: &mut Fleet) {
     fleet.run(SECOND);
     fleet.cancel("g1", &chat());
@@ -432,17 +442,6 @@ mod known_issues {
             let (mut fleet, whole) = with_a_whole_answer(fault);
             assert_is_new(&mut fleet, &whole);
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be")]
-    fn an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        // Its resume lies unread in this one's socket.
-        fleet.gateways.remove("g1");
-        fleet.run(900 * SECOND);
-        fleet.rest("g0", &start).answer();
     }
 
     #[test]
