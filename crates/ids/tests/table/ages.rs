@@ -290,6 +290,18 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic(expected = "Revoked")]
+    fn a_cancel_from_a_gateway_that_has_yet_to_hear_from_the_table_ends_nothing_a_minute_later() {
+        let mut fleet = Fleet::new(3);
+        fleet.start(0);
+        fleet.gateways[0].state = State::Delayed;
+        let now = fleet.now;
+        fleet.client(0).cancel_unless_old(now, CancelId(1), id("a"));
+        fleet.pass(seconds(62));
+        fleet.assert_a_new_request_is_unharmed();
+    }
+
+    #[test]
     #[should_panic(expected = "its minute began at the waking")]
     fn a_cancel_that_is_read_late_and_gets_no_200_has_only_the_rest_of_its_minute() {
         let mut fleet = Fleet::waking_after(40);
