@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use baton_protocol::Refusal;
 
+use super::leads::Leads;
 use super::queue::{Forecast, Queue, Waiting};
 use crate::fairness::Shares;
 
@@ -23,6 +24,10 @@ const BURST_FACTOR: f64 = 1.25;
 const LENDING_FACTOR: f64 = 2.0;
 
 /// `interactive_share` is how much of the machine's time interactive prompts have lately been given.
+pub(super) fn share_left(interactive_share: f64) -> f64 {
+    (1.0 - BURST_FACTOR * interactive_share).max(0.01)
+}
+
 pub(super) fn admit(
     now: Duration,
     new: &Waiting,
@@ -30,16 +35,20 @@ pub(super) fn admit(
     queue: &Queue,
     interactive_share: f64,
     shares: &Shares,
+    leads: &Leads,
 ) -> Result<(), Refusal> {
-    let share_left = (1.0 - BURST_FACTOR * interactive_share).max(0.01);
+    let share_left = share_left(interactive_share);
     let stretch = if forecast.is_lending { LENDING_FACTOR } else { 1.0 } / share_left;
     let queued: Duration = queue.iter().map(|it| it.work).sum();
     let wait = forecast.done_at(queued.div_f64(share_left)).saturating_sub(now);
     // The longest prompts are late even on an idle machine, and must still run somewhere.
     let is_idle = wait.is_zero() && interactive_share == 0.0;
     let is_in_time = forecast.done_at((queued + new.work).mul_f64(stretch)) <= new.due_at;
-    let is_favoured =
-        new.is_running || (!shares.has_one_tenant() && shares.is_within_fair(new.account, 0.0));
+    let is_favoured = new.is_running
+        || match leads.is_ahead(new.account) {
+            Some(is_ahead) => !is_ahead,
+            None => !shares.has_one_tenant() && shares.is_within_fair(new.account, 0.0),
+        };
     if wait > 2 * QUEUE_TIME_MAX || !(is_in_time || is_idle || new.is_deferred) {
         Err(Refusal::NoTime)
     } else if wait > QUEUE_TIME_MAX && !is_favoured {

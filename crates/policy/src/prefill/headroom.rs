@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_protocol::{Account, Demand, FairShare};
 
+use super::leads::is_flood;
 use super::queue::{Forecast, Queue, Waiting};
 use crate::fairness::{per_second, weight_of};
 
@@ -17,7 +18,8 @@ const SHORT_DUE_IN: Duration = Duration::from_secs(1);
 const LONG_DUE_IN: Duration = Duration::from_millis(1250);
 
 /// Whether its tenant asks for over its share of the machine, and it would leave too little time for
-/// those that ask for far less, and for one that has yet to ask. `asked` has each tenant's part of the machine.
+/// those that ask for far less and do not flood it too, and for one that has yet to ask. `asked` has each
+/// tenant's part of the machine.
 pub(super) fn would_shut_others_out(
     now: Duration,
     new: &Waiting,
@@ -35,12 +37,14 @@ pub(super) fn would_shut_others_out(
     }
     let own = asked.clone().find(|it| it.0 == new.account).map_or(0.0, |it| it.1);
     let demands = asked.clone().map(|(it, part)| Demand::of_holder(it.weight, part));
-    let excess = own - FairShare::new(1.0, demands).of(new.account.weight);
+    let fair = FairShare::new(1.0, demands);
+    let excess = own - fair.of(new.account.weight);
     if excess <= 0.0 {
         return false;
     }
-    let is_modest =
-        |&(it, part): &(Account, f64)| part / weight_of(it) < own / weight_of(new.account) / 2.0;
+    let is_modest = |&(it, part): &(Account, f64)| {
+        !is_flood(fair, it, part) && part / weight_of(it) < own / weight_of(new.account) / 2.0
+    };
     let modest = asked.clone().filter(is_modest).map(|it| it.1).sum::<f64>();
     // Another tenant may come, or one of those may go on to ask for its whole share.
     let weights = asked.map(|it| weight_of(it.0)).sum::<f64>();

@@ -4,6 +4,7 @@
 mod admission;
 mod batch;
 mod headroom;
+mod leads;
 mod queue;
 
 pub use admission::{Admission, Applicant};

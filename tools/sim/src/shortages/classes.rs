@@ -156,3 +156,44 @@ fn weights_are_kept_beside_tenants_that_ask_for_little() {
     println!("{ratios:.2?}");
     assert!(ratios.iter().all(|it| (2.7..3.3).contains(it)), "the weights were not kept");
 }
+
+/// Each tenant has a weight, and sends such prompts at random, for about so many times what prefill can do.
+#[track_caller]
+fn assert_prompts_are_served_by_weight(work: Ask, tenants: [(u16, f64); 2]) {
+    let (mut scenario, mut random) = (fleet(100_000), u64::from(work.own));
+    for (tenant, (weight, machines)) in [HOG, MODEST].into_iter().zip(tenants) {
+        let (mean_ms, mut at_ms) = (f64::from(work.own) / 135.0 / machines, 500.0);
+        let times = std::iter::repeat_with(|| {
+            random = baton_model::mix(random + 1);
+            at_ms -= mean_ms * (random as f64 / u64::MAX as f64).ln();
+            at_ms as u64
+        });
+        scenario = scenario.sending(tenant, work, times.take_while(|&it| it < 70_000));
+        let own = scenario.scripts.iter_mut().filter(|it| it.plan.tenant == tenant);
+        own.for_each(|it| it.weight = Weight::new(weight).unwrap());
+    }
+    let records = scenario.until(70_000);
+    let is_settled = |it: &&Record| it.first_token() > Some(Duration::from_secs(10));
+    let [first, second] = [HOG, MODEST].map(|it| records.of(it).filter(is_settled).count());
+    let ratio = first as f64 / second as f64 / f64::from(tenants[0].0) * f64::from(tenants[1].0);
+    println!("{first} and {second} of {}, for {tenants:?}", work.own);
+    assert!((0.9..1.1).contains(&ratio), "the weights were not kept");
+}
+
+#[test]
+fn weights_hold_for_long_prompts_that_come_at_random() {
+    for tokens in [8000, 20_000, 50_000] {
+        assert_prompts_are_served_by_weight(ask(tokens, 1), [(3, 2.0), (1, 2.0)]);
+    }
+}
+
+#[test]
+fn weights_hold_for_long_batch_prompts() {
+    assert_prompts_are_served_by_weight(batch(50_000, 1), [(3, 2.0), (1, 2.0)]);
+}
+
+#[test]
+fn a_tenant_that_asks_for_more_than_another_hog_gets_no_less_for_that() {
+    assert_prompts_are_served_by_weight(ask(8000, 1), [(3, 4.0), (1, 1.0)]);
+    assert_prompts_are_served_by_weight(ask(50_000, 1), [(1, 1.0), (1, 4.0)]);
+}
