@@ -21,6 +21,9 @@ use crate::Mutex;
 /// How long a dial waits for the name server, if that name had an answer before.
 const FRESH_ANSWER_WAIT: Duration = Duration::from_millis(50);
 
+/// The C library gives each name server 5 s, and knows up to three.
+const LOOK_UP_WAIT_MAX: Duration = Duration::from_secs(12);
+
 /// Far more than a fleet has at one time.
 const NAMES_MAX: usize = 1 << 16;
 
@@ -48,6 +51,20 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
 /// Whether `address` is an IP address, or a name that has one now.
 pub async fn resolves(address: &str) -> bool {
     resolve(address, look_up).await.is_ok_and(|it| !it.is_empty())
+}
+
+/// `limit` begins once the name has been looked up, which takes seconds if a name server is silent.
+pub async fn connect_within(limit: Duration, address: &str) -> io::Result<TcpStream> {
+    connect_once_resolved(limit, resolve(address, look_up)).await
+}
+
+async fn connect_once_resolved(
+    limit: Duration,
+    addresses: impl Future<Output = io::Result<Vec<SocketAddr>>>,
+) -> io::Result<TcpStream> {
+    let silent = |_| io::Error::new(io::ErrorKind::TimedOut, "no name server answers");
+    let addresses = timeout(LOOK_UP_WAIT_MAX, addresses).await.map_err(silent)??;
+    timeout(limit, TcpStream::connect(&*addresses)).await?
 }
 
 /// The answer may be stale, so it is only for a caller whose handshake proves who is there.
@@ -131,6 +148,17 @@ mod tests {
         for ask in [fail, hang] {
             assert_eq!(look_up_or_recall("moved", ask).await.ok(), at(2).ok());
         }
+    }
+
+    #[tokio::test]
+    async fn a_slow_look_up_takes_none_of_the_time_for_connecting() {
+        let (listener, limit) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), LOOK_UP_WAIT_MAX / 6);
+        let second_servers_answer = async {
+            tokio::time::sleep(limit + FRESH_ANSWER_WAIT).await;
+            Ok(vec![listener.local_addr()?])
+        };
+        connect_once_resolved(limit, second_servers_answer).await.unwrap();
     }
 
     #[tokio::test]

@@ -4,11 +4,13 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 
 use baton_text::pem;
 use http::Uri;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -17,6 +19,9 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use super::messages::Login;
 use crate::membership::disk;
+
+/// For TCP, and again for TLS.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default, clap::Args)]
 #[group(skip)]
@@ -91,15 +96,18 @@ impl Servers {
     }
 
     pub(super) async fn connect(&self, endpoint: &Endpoint) -> io::Result<Box<dyn Stream>> {
-        let stream = baton_runtime::connect(&endpoint.authority()).await?;
+        let stream = baton_runtime::connect_within(CONNECT_TIMEOUT, &endpoint.authority()).await?;
         stream.set_nodelay(true)?;
         if !endpoint.is_tls {
             return Ok(Box::new(stream));
         }
         let name = ServerName::try_from(endpoint.host.trim_matches(['[', ']']).to_owned());
         let servers = self.clone();
-        let tls = disk::run(move || servers.tls()).await?;
-        Ok(Box::new(tls.connect(name.map_err(io::Error::other)?, stream).await?))
+        let shake_hands = async {
+            let tls = disk::run(move || servers.tls()).await?;
+            tls.connect(name.map_err(io::Error::other)?, stream).await
+        };
+        Ok(Box::new(timeout(CONNECT_TIMEOUT, shake_hands).await??))
     }
 
     pub(super) async fn login(&self) -> io::Result<Option<Login>> {
