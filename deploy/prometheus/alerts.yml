@@ -164,7 +164,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has rejected a file of keys, secrets or certificates, or cannot use etcd."
+          summary: "{{ $labels.instance }} has rejected a file of keys, secrets or certificates, or cannot use etcd or a replica of the ID table."
           description: It goes on with what it had, so a revoked key may still be valid. `baton status` has the cause.
 
       - alert: BatonUsageLogStalled

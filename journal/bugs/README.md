@@ -432,3 +432,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [What fresh seeds still find](what-fresh-seeds-still-find.md)
 - [A pause that counted as a lost gateway](a-pause-that-counted-as-a-lost-gateway.md)
 - [A gateway flooded its decode with echoes](echoes-that-asked-for-echoes.md)
+- [Long prompts ignored weights](long-prompts-ignored-weights.md)
+- [A gateway that reached one replica showed no trouble](a-gateway-that-reached-one-replica.md)
+- [A slow look-up was taken for a silent etcd](a-slow-look-up-of-etcd.md)

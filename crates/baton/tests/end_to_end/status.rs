@@ -246,6 +246,22 @@ fn a_lost_etcd_is_a_trouble_until_it_is_back() {
 }
 
 #[test]
+fn a_replica_that_a_gateway_cannot_reach_is_a_trouble_until_it_can() {
+    let ([etcd], mut table) = (Etcd::cluster(), Table::start(""));
+    let typo = format!("{}:7400", own_loopback());
+    let mistyped = table.flag().replace(&table.addresses[2], &typo);
+    let [wrong, right] =
+        [mistyped, table.flag()].map(|it| Lone::start(&format!("gateway {it} {}", etcd.flags())));
+    let missing = |address| format!("no replica of its ID table answers at {address}");
+    wait_to_be_told(&[&wrong.admin], &missing(&typo));
+
+    table.replicas.pop();
+    wait_to_be_told(&[&right.admin], &missing(&table.addresses[2]));
+    table.replicas.push(table.replica(2));
+    wait_until("the trouble to end", || right.metrics().unwrap().get("baton_troubles") == 0.0);
+}
+
+#[test]
 fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble() {
     let [etcd] = Etcd::cluster();
     let table = Table::start(&etcd.flags());

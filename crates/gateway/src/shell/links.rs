@@ -9,6 +9,7 @@ use baton_runtime::{Driver, Link, Pump, Purpose, Secret, net};
 use tokio::net::TcpListener;
 
 use super::GatewayShell;
+use super::replica_watch::ReplicaWatch;
 use crate::{LinkId, PeerLink};
 
 pub(super) const TO_A_GATEWAY: Purpose = Purpose::Calls(peer::GATEWAY.0);
@@ -69,6 +70,7 @@ pub(super) async fn run_peer_link(
 
 /// Keeps a link to each of the ID table's replicas, which are at these addresses, by ordinal.
 pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
+    driver.with(|shell, _| shell.replica_watch = ReplicaWatch::new(&addresses));
     for ordinal in 0..addresses.len() {
         let (secret, driver) = (driver.inspect(|shell| shell.secret.clone()), driver.clone());
         let on_event = move |event| {

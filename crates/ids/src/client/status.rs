@@ -33,6 +33,11 @@ impl Client {
         self.lease.restrictions.and(self.session.as_ref()).map(|it| it.table)
     }
 
+    /// Whether it has a table, and no replica of that answers at this place in its list.
+    pub fn lacks_replica(&self, ordinal: usize) -> bool {
+        self.table().is_some_and(|table| self.links.table_of(ordinal) != Some(table))
+    }
+
     /// What it tells another gateway of its table.
     pub fn sighting(&self, now: Duration) -> Option<Sighting> {
         let renewed_ago = now.saturating_sub(self.lease.renewed_at()?);
