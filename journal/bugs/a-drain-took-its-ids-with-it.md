@@ -8,7 +8,7 @@
 
 **The fix.** Before it gives its lease back, a gateway sends its sampled answers' records and its tombstones to the table, newest first. The table passes each to another gateway, which restores it as its own (`client/legacy.rs`).
 
-A second check drained a gateway while the table had no majority, and nothing was handed on. So a drain now waits for a table that has another gateway, as it does for a last copy of a log (`a_drain_waits_for_a_table_that_can_hand_its_answers_on`). That can add a minute to it.
+A second check drained a gateway while the table had no majority, and nothing was handed on. So a drain now waits for a table that has another gateway, as it does for a last copy of a log (`a_drain_waits_for_a_table_that_can_hand_its_answers_on`). That can add a minute to it. If the table is away for longer, the answers are still lost (`an_answer_outlives_a_gateway_that_leaves_during_an_outage_of_the_table`). To hand them straight to a peer would mend that, and has not been built.
 
 **Options.** To ask every decode about each ID that a new table refuses would cover a crash too. But an old log on a decode proves nothing about who went on from it, so it could give a second ending.
 The table's sweep could hand on the records of any lease that has ended. That takes up to 8 s, and a field in every record. It is the lead for what is left.

@@ -424,6 +424,34 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "cannot be")]
+    fn an_answer_outlives_a_resume_that_waits_at_a_paused_gateway_that_a_new_table_never_met() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        // Its resume lies unread in this one's socket.
+        fleet.gateways.remove("g1");
+        fleet.lose_the_table();
+        fleet.run(150 * SECOND);
+        fleet.rest("g0", &start).answer();
+    }
+
+    #[test]
+    #[should_panic(expected = "it got another text")]
+    fn an_answer_outlives_a_gateway_that_leaves_during_an_outage_of_the_table() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.cut_off(TABLE);
+        fleet.gateways.get_mut("g0").unwrap().drain();
+        fleet.run(62 * SECOND);
+        assert!(fleet.gateways["g0"].is_idle());
+        fleet.kill("g0");
+        fleet.lose_the_table();
+        fleet.heal();
+        fleet.run(63 * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+
+    #[test]
+    #[should_panic(expected = "cannot be")]
     fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
         let mut fleet = Fleet::new(&NODES);
         fleet.kill("g2");

@@ -275,6 +275,56 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "cannot be continued")]
+    fn a_stream_outlives_a_rival_that_took_its_log_and_died_with_the_table_before_it_won() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+        let start = fleet.read(client, 10);
+        fleet.sever("g0", TABLE);
+        fleet.sever("g1", fleet.busy_decode());
+        fleet.stalls_at_a_swap = true;
+        let rival = fleet.resume("g1", &start);
+        fleet.read_all(rival).assert_failed_with("table");
+        fleet.kill("g1");
+        fleet.lose_the_table();
+        fleet.heal();
+        fleet.read_all(client).answer();
+    }
+
+    #[test]
+    #[should_panic(expected = "it had two endings")]
+    fn a_paused_stream_does_not_go_on_once_every_witness_of_an_unlisted_rival_has_died() {
+        let mut fleet = Fleet::new(&LONE);
+        let client = fleet.ask("g0", &chat());
+        let start = fleet.read(client, 10);
+        fleet.cut_off("g0");
+        let paused = fleet.gateways.remove_entry("g0");
+        fleet.start("g1");
+        fleet.run(SECOND);
+        let answer = fleet.rest("g1", &start).answer();
+        fleet.kill("g1");
+        fleet.restart_decodes();
+        fleet.lose_the_table();
+        fleet.gateways.extend(paused);
+        fleet.heal();
+        assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+    }
+
+    #[test]
+    #[should_panic(expected = "cannot be continued")]
+    fn a_paused_stream_with_no_rival_outlives_the_table_its_decode_and_another_gateway() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &chat());
+        fleet.read(client, 10);
+        let paused = fleet.gateways.remove_entry("g0");
+        ["g1", fleet.busy_decode()].into_iter().for_each(|it| fleet.kill(it));
+        fleet.lose_the_table();
+        fleet.run(2 * SECOND);
+        fleet.gateways.extend(paused);
+        fleet.read_all(client).answer();
+    }
+
+    #[test]
     #[should_panic(expected = "so this answer cannot go on")]
     fn a_stream_outlives_a_table_that_goes_during_its_swap() {
         let mut fleet = Fleet::new(&PAIR);
