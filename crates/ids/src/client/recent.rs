@@ -72,7 +72,10 @@ impl Recent {
 
     /// The keys of its sampled answers and its tombstones, with the oldest first.
     pub(super) fn sampled(&self) -> impl Iterator<Item = RequestKey> {
-        self.keys().filter(|it| self.records[it].1.is_sampled())
+        let sampled = self.records.iter().filter(|(_, (_, report))| report.is_sampled());
+        let mut by_age = Vec::from_iter(sampled.map(|(&key, &(until, _))| (until, key)));
+        by_age.sort_unstable();
+        by_age.into_iter().map(|(_, key)| key)
     }
 
     pub(super) fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
@@ -145,4 +148,38 @@ impl Recent {
 
 fn is_graced(now: Duration, grace: Grace, (until, report): &(Duration, Report)) -> bool {
     report.is_sampled() && grace.covers(now, *until)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::table::{Id, LeaseId, Owner, Version};
+    use baton_protocol::{NodeId, StreamId, Tenant};
+
+    use super::*;
+
+    #[test]
+    fn an_answer_in_its_minute_is_handed_on_before_one_in_its_grace() {
+        let owner = Owner {
+            version: Version::first_of(LeaseId::new(1)),
+            gateway_address: Default::default(),
+            stream: StreamId(1),
+            decode: NodeId(1),
+            decode_address: Default::default(),
+            cached_tokens: 0,
+            began_on: None,
+            engine: None,
+            other_streams: None,
+            class: None,
+            rendering: None,
+            is_sampled: Some(true),
+        };
+        let (mut recent, mut grace) = (Recent::default(), Grace::default());
+        let ids = ["old", "new"].map(|it| Id::new(Tenant([0; 16]), it));
+        for (id, at) in ids.into_iter().zip([Duration::ZERO, MEMORY / 2]) {
+            recent.insert(at, Report { owner: Some(owner.clone()), ..Report::of(id) });
+        }
+        grace.note_silence(MEMORY, Duration::ZERO);
+        assert!(recent.expire(MEMORY, grace, 2).is_empty());
+        assert_eq!(Vec::from_iter(recent.sampled()), ids.map(|it| it.key));
+    }
 }
