@@ -53,7 +53,8 @@ The probes' judge now rests on `grounds.py` too, and the simulator's test reads 
 | It lets a sampled answer lack a backup after any cut, or 30 s after its last token | Only after a cut from another zone's gateway, or after 60 s |
 | In `baton chaos`, any gateway's outage excuses a cancel's 503 | Only that of the one that was asked or had the request, or a zone's election |
 
-Four known issues had been reported as broken promises, and are now counted under their names: a late refusal after a prefill (I2), a fake model's resume that is generated again (P5), and refusals and pauses while an overload's clients still fill the pools (F3, F4).
+Four known issues had been reported as broken promises, and are now counted under their names: a late refusal after a prefill (I2), a fake model's resume that is generated again (P5), and refusals and pauses while an overload's clients still fill the pools (F3, F4). An independent reading found all three excuses wider than their rows, and they were narrowed.
+One row widened: `full-pools` refused a prompt of 1,461 tokens, of which its pools hold five, where the row had said two or three.
 
 The vLLM tests' `has_moved` compared digests, and so held for every stream. They now read the gateways' logs of moves.
 

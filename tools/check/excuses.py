@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from judge import Judge
 
 PATIENCE = 59  # How long a stream must have waited before it is given up.
+RECOVERY = 10  # F3
 STEP = 0.05  # The most that a token may take, on average.
 
 
@@ -66,33 +67,49 @@ class Excuses:
     def refused_duplicate(self, twins: list[SimpleNamespace]) -> Ground | bool:
         return self.fleet.sampled and any(c.status == 503 and self.table.may_refuse(c) for c in twins) and grounds.REFUSED_DUPLICATE
 
-    def needless_refusal(self, c: SimpleNamespace) -> Ground | bool:
-        is_long = c.answer.prompt_tokens > 2 * self.fleet.pages  # An eighth of a pool.
-        return self.began_in_a_lost_zone(c) or c.code == "busy" and is_long and self.retries_fill_the_pools(c.sent, c.over) and grounds.REFUSED_BESIDE_RETRIES
+    def needless_refusal(self, c: SimpleNamespace, promise: str) -> Ground | bool:
+        is_long = 6 * c.answer.prompt_tokens > 16 * self.fleet.pages
+        is_crowded_out = promise == "F3" and c.code == "busy" and is_long and self.retries_fill_the_pools(c, c.sent, c.over)
+        return self.began_in_a_lost_zone(c) or is_crowded_out and grounds.REFUSED_BESIDE_RETRIES
 
-    def retries_fill_the_pools(self, start: float, end: float) -> bool:
-        """Did clients that had first asked before the fleet healed want over half of all its pages in that time?"""
-        judge = self.judge
-        retries = (c for c in judge.conns if c.sent < end and start < c.over and judge.by_id[c.key][0].sent < judge.of["healed"][0].at)
-        return sum(c.answer.prompt_tokens + len(c.texts) for c in retries) > 8 * self.fleet.pages * len(judge.workers)
+    def paused_beside_retries(self, c: SimpleNamespace, start: float, end: float) -> Ground | bool:
+        return self.fleet.pages <= 500 and self.retries_fill_the_pools(c, start, end) and grounds.PAUSED_BESIDE_RETRIES
+
+    def retries_fill_the_pools(self, c: SimpleNamespace, start: float, end: float) -> bool:
+        """Did other clients of an overload that was over want half of all pages in that time?"""
+        judge, healed = self.judge, self.judge.of["healed"][0].at
+        if not getattr(self.fleet, "full", False) or start < healed + RECOVERY:
+            return False
+        retries = (o for o in judge.conns if o is not c and o.sent < end and start < o.over and judge.by_id[o.key][0].sent < healed)
+        return sum(o.answer.prompt_tokens + len(o.texts) for o in retries) > 8 * self.fleet.pages * len(judge.workers)
 
     def read_on_in_a_lost_zone(self, c: SimpleNamespace, loss: SimpleNamespace, late: float) -> Ground | bool:
         """Is a resume late by no more than it takes to make those tokens again?"""
         return bool(c.after) and not self.fleet.sampled and 0 < late <= STEP * self.read_on(c, loss) and grounds.GENERATED_AGAIN
 
     def opened_before_the_loss(self, c: SimpleNamespace) -> Ground | bool:
-        """Did the table come or go as it arrived, and was it refused only for want of a swap?"""
-        faults = [f for f in self.judge.near(c.sent, c.over, SETTLE) if f.replicas or c.gateway in f.all]
-        has_changed = any(c.sent <= getattr(f, "began", f.start) and f.start <= c.over or f.healed <= c.sent for f in faults)
-        return has_changed and "this answer cannot go on" in c.message and grounds.OPENED_BEFORE_THE_LOSS
+        """Was a replica lost while it was open, and was it refused for want of a swap, within a second of its prefill?"""
+        is_lost = any(f.replicas and c.sent <= getattr(f, "began", f.start) for f in self.judge.near(c.sent, c.over, 0))
+        is_prompt = c.over - c.sent < 1.2 + 25e-6 * c.answer.prompt_tokens
+        return is_lost and is_prompt and "this answer cannot go on" in c.message and grounds.OPENED_BEFORE_THE_LOSS
 
     def lost_its_log(self, c: SimpleNamespace, late: float) -> Ground | bool:
-        """Had faults struck both a worker and the gateway that had its tokens, and is it late by no more than it takes to make them again?"""
-        earlier = [o for o in self.judge.twins(c) if o.conn < c.conn and o.texts]
+        """Were its gateway, a decode and any backup lost, and is it late by no more than it takes to make its tokens again?"""
+        judge, zones = self.judge, self.fleet.zones
+        earlier = [o for o in judge.twins(c) if o.conn < c.conn and o.texts]
         if self.fleet.sampled or not earlier or late > STEP * c.start / WIDTH:
             return False
-        struck = {node for f in self.judge.near(earlier[0].sent, c.head, 0) if f.kind in ("kill", "power", "freeze", "drain", "cut") for node in f.all}
-        return bool(struck & self.judge.workers) and earlier[-1].gateway in struck and grounds.GENERATED_AGAIN
+        faults, owner = judge.near(earlier[0].sent, c.head, 0), earlier[-1].gateway
+
+        def is_lost(node: str) -> bool:
+            is_cut_off = not self.table.are_linked([f for f in faults if f.kind == "cut"], node, c.gateway)
+            return is_cut_off or any(f.kind in ("kill", "power", "freeze") and node in f.nodes for f in faults)
+
+        decodes = [node for node in judge.company.workers_of(c) if is_lost(node) and (self.fleet.nodes[node] == "decode" or "elastic" in self.fleet.flags)]
+        # Only a stream whose decode shares its gateway's zone has a backup.
+        has_no_backup = not zones or any(zones[node] != zones[owner] for node in (*decodes, *filter(is_lost, judge.gateways)))
+        is_gone = is_lost(owner) or earlier[-1].life.end < c.sent
+        return is_gone and bool(decodes) and has_no_backup and grounds.GENERATED_AGAIN
 
     def began_in_a_lost_zone(self, c: SimpleNamespace) -> Ground | bool:
         """Did this sampled answer begin with no other zone in reach, in a zone that is still cut off?"""

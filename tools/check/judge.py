@@ -321,7 +321,7 @@ class Judge:
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
                 self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
-                           lambda: self.excuses.needless_refusal(c))
+                           lambda: self.excuses.needless_refusal(c, promise))
 
     def refused_in_time(self, c):
         self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
@@ -398,7 +398,7 @@ class Judge:
             elif faults and all(self.spares_workers_of(f, c.gateway) and f.replicas for f in faults) and len(self.by_id[c.key]) == 1:
                 self.in_time("I1", a, a + 0.5, b, describe)
             elif not self.near(b - 0.5, b):
-                self.in_time("F4", b - 0.5, b - 0.001, b, describe, lambda: self.excuses.retries_fill_the_pools(a, b) and grounds.PAUSED_BESIDE_RETRIES)
+                self.in_time("F4", b - 0.5, b - 0.001, b, describe, lambda: self.excuses.paused_beside_retries(c, a, b))
 
     def silence(self, c):
         if c.is_stream and c.status == 200 and not c.paused:
