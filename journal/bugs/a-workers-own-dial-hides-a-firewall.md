@@ -15,3 +15,5 @@ That is enough while it works alone. A second worker is asked to dial it as soon
 A sender of 0e5492c2 greets without terms, so a connection that ends before them counts as another's. A worker's own can do that, if its first transfer is cancelled within that round trip.
 
 **The tests.** `a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come` and `a_nic_tells_its_own_workers_sender_from_another`. No test has a worker dial itself over RDMA.
+
+**Still open,** as a known issue: `a_connection_that_ends_before_its_terms_is_not_taken_for_anothers`.

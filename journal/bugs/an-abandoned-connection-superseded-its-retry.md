@@ -18,3 +18,5 @@ All of a connection's choices must agree, and ages are uncertain by a round trip
 
 **What is left.** With one choice, the earlier can win if the two came within a round trip. With several, it can if they came within 100 ms and the clocks are wrong by more than the time between them.
 Both can fail only if the clocks are wrong by over 100 ms, and the two came that 100 ms apart to within a round trip. A request that lay unread in a paused gateway's socket counts as having come when it was read.
+
+**Still open,** as a known issue: `one_duplicate_completes_though_the_clocks_are_wrong_and_they_come_100_ms_apart`.

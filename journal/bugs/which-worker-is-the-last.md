@@ -26,3 +26,5 @@ A stream can pause for 500 ms more when its other worker's link breaks or falls 
 
 **The tests.** `a_versions_last_worker_does_both_stages_only_of_its_own_answers`, `a_worker_is_not_the_last_while_anothers_link_has_only_just_broken`, `nor_while_some_are_listed_that_this_gateway_does_not_call`
 and `a_new_gateway_that_reaches_one_worker_of_three_uses_it_only_if_it_has_had_a_peer`.
+
+**Still open,** as a known issue: `the_one_survivor_of_a_large_fleet_serves_while_the_dead_are_listed`.

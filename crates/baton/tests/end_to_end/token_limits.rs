@@ -285,7 +285,7 @@ fn assert_room_comes_back(fleet: &Fleet) {
 }
 
 /// Its client has room for just so many bytes, and gets them.
-fn read_and_hang_up(fleet: &Fleet, chat: &Chat, bytes: usize) {
+pub(crate) fn read_and_hang_up(fleet: &Fleet, chat: &Chat, bytes: usize) {
     let mut socket = frames::connect_with_no_window(&gateway(fleet, 0).address.to_string());
     let head = [&head(POST, "/v1/chat/completions")[..], b"\0\x09x-api-key\x04sk-1"].concat();
     let request = [

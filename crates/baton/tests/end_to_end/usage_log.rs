@@ -402,6 +402,18 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "only the second was billed")]
+    fn a_whole_answer_that_is_cut_off_just_before_its_end_is_billed() {
+        let logs = Logs::new();
+        let fleet = start(&format!("--decode 1 --profile instant {}", logs.flag()));
+        let chat = Chat::new(1, 2100).with("stream", false);
+        crate::token_limits::read_and_hang_up(&fleet, &chat, chat.expected().len());
+        gateway(&fleet, 0).assert_answers(&Chat::new(1, 3));
+        logs.wait_for_ends(1);
+        assert!(logs.lines("first").len() > 1, "only the second was billed");
+    }
+
+    #[test]
     #[should_panic(expected = "some tokens are not billed")]
     fn a_killed_gateways_last_tokens_are_billed() {
         let logs = Logs::new();

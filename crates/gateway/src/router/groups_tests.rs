@@ -189,8 +189,7 @@ fn a_worker_is_not_the_last_while_anothers_link_has_only_just_broken() {
     }
 }
 
-#[test]
-fn nor_while_some_are_listed_that_this_gateway_does_not_call() {
+fn with_one_neighbour_left() -> Router {
     let mut router = able_to_work_alone(120);
     let mut members = Vec::from_iter(router.listed.values().cloned());
     members.extend((0..6).map(|it| Member::new(format!("g{it}"), Role::Gateway, "")));
@@ -200,7 +199,12 @@ fn nor_while_some_are_listed_that_this_gateway_does_not_call() {
     for link in Vec::from_iter(router.links.iter().skip(1).map(|it| it.id)) {
         router.handle_link_down(NOW, link, true);
     }
-    assert!(decodes_chosen(&router).is_empty());
+    router
+}
+
+#[test]
+fn nor_while_some_are_listed_that_this_gateway_does_not_call() {
+    assert!(decodes_chosen(&with_one_neighbour_left()).is_empty());
 }
 
 #[test]
@@ -246,4 +250,27 @@ fn a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come() {
         }
     }
     panic!("no other worker dialled it");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it serves nothing")]
+    fn the_one_survivor_of_a_large_fleet_serves_while_the_dead_are_listed() {
+        let mut router = with_one_neighbour_left();
+        for now in (1..100).map(|it| NOW + it * Duration::from_millis(100)) {
+            router.tick(now);
+            for action in Vec::from_iter(router.poll_actions()) {
+                match action {
+                    Action::Dial(link, _) => _ = router.handle_link_down(now, link, true),
+                    Action::Call(link, _) => {
+                        router.handle_reply(now, link, &Reply::Load(Load::default()));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        assert!(router.is_ready(), "it serves nothing");
+    }
 }

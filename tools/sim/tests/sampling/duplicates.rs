@@ -76,3 +76,19 @@ fn a_connection_that_has_closed_does_not_rank_an_earlier_one_at_its_gateway() {
     let retry = ask(&mut fleet, "g1", 2 * SECOND, SECOND);
     assert!(completes(&mut fleet, &retry));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Its choices' ages fall on each side of the 100 ms below which the wall clocks decide.
+    #[test]
+    #[should_panic(expected = "both failed")]
+    fn one_duplicate_completes_though_the_clocks_are_wrong_and_they_come_100_ms_apart() {
+        let mut fleet = Fleet::new(&PAIR);
+        let mut earlier = choices(2, 3600 * SECOND, 5 * STEP);
+        earlier[0].waited = 15 * STEP;
+        let first = ask_all(&mut fleet, "g0", &earlier);
+        let second = ask_all(&mut fleet, "g1", &choices(2, SECOND, Duration::ZERO));
+        assert!(completes(&mut fleet, &first) || completes(&mut fleet, &second), "both failed");
+    }
+}
