@@ -23,5 +23,6 @@ The 9 s also left a sixteenth of the pool as slack, which kept out prompts that 
 
 **What that costs.** A turn keeps the pool for about 5 s with the longest default prompt, and a request waits up to 2 s. So a modest tenant can be refused for a tenth of the time, under a flood of prompts that fill the only pool.
 A second such prompt waits up to 30 s. One that is over its share still has no turn beside a tenant that asks every second, as in 0e5492c2.
+A turn there would refuse an active tenant that is within its share, so that is still open: `a_prompt_that_almost_fills_a_pool_has_a_turn_beside_a_tenant_that_asks_every_second` is expected to fail.
 
 **The tests.** `an_empty_pool_is_not_kept_from_one_long_prompt_for_another`, `nor_for_a_shorter_one_that_would_fit_beside_it` and `a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones`.

@@ -198,4 +198,28 @@ mod tests {
     fn a_prompt_that_almost_fills_a_pool_has_its_turn_between_shorter_ones() {
         assert_eq!(admitted_at(16_000, 4001, &[5, 5, 15, 25, 35, 45]), [5, 5, 35]);
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "it never had a turn")]
+        fn a_prompt_that_almost_fills_a_pool_has_a_turn_beside_a_tenant_that_asks_every_second() {
+            let [one, other] = [b"a", b"b"].map(|it| Account::ordinary(Tenant::named(it)));
+            let size = 20_000;
+            let pool = PoolSpace { page_tokens: 16, size, whole_size: size, available: size };
+            let has_a_turn = |other_asks_every: u64| {
+                let mut room = Room::default();
+                (0..120).any(|second| {
+                    if second % other_asks_every == 0 {
+                        room.note(Duration::from_secs(second), other, 4001);
+                    }
+                    let now = Duration::from_millis(1000 * second + 500);
+                    !room.is_kept_from(now, one, 16_000, 16_000, pool, std::iter::empty())
+                })
+            };
+            assert!(has_a_turn(2), "the control");
+            assert!(has_a_turn(1), "it never had a turn");
+        }
+    }
 }
