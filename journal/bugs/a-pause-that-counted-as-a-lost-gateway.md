@@ -11,3 +11,4 @@
 **The test.** `a_sampled_answer_outlives_its_decode_and_the_table_while_its_gateway_is_paused`.
 
 **The cost.** A gateway that starts during the pause, takes an answer over, and dies with both the table and the decode can give it a second ending again. That is a known issue.
+The paused gateway hears the same in both runs. The loss showed in 4 of 6,000 seeds, and the second ending in none.
