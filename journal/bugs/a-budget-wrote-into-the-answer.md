@@ -19,4 +19,4 @@ After a tag in the prompt, it raises the engine's budget by the tokens that foll
 
 **Still open.** Reasoning that begins with no tag is not limited. To force its end would make reasoning of an answer that had none.
 
-**The tests.** `test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted`, on a real vLLM, and those in `thinking.rs`. The finder's script afterwards showed only what is still open.
+**The tests.** `test_a_budget_for_thinking_gives_no_wrong_answer_after_a_tag_that_is_only_quoted`, on a real vLLM, and those in `thinking.rs`. The finder's script afterwards showed only what is still open.

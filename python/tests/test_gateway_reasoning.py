@@ -191,7 +191,7 @@ def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, s
     return it.get("reasoning", ""), it["content"] or "", len(it.get("tool_calls", []))
 
 
-def test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted(
+def test_a_budget_for_thinking_gives_no_wrong_answer_after_a_tag_that_is_only_quoted(
     fleet: Fleet,
 ) -> None:
     api, budget = fleet.gateways[0].api, {"thinking_token_budget": 20}
@@ -205,6 +205,21 @@ def test_a_budget_for_thinking_changes_nothing_after_a_tag_that_is_only_quoted(
             "message"
         ]
         assert message["content"].split() == ["b"] * 30 and not message.get("reasoning")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_an_answer_with_a_budget_for_thinking_may_quote_its_tag(fleet: Fleet) -> None:
+    text, budget = "A <think>" + " a" * 30, {"thinking_token_budget": 20}
+    assert echo(fleet, f"<think>Hm</think>{text}", budget) == ("Hm", text, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_prompt_that_quotes_the_tag_leaves_the_budget_for_thinking(fleet: Fleet) -> None:
+    asking = plainly(chat(saying("<think>Hm</think>A") + "What is\n<think>", max_tokens=80))
+    answer = choice(
+        fleet.gateways[0].api, "chat/completions", asking | {"thinking_token_budget": 20}
+    )
+    assert answer["message"].get("reasoning") == "Hm"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

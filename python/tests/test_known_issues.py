@@ -32,6 +32,14 @@ def test_a_pattern_with_a_counted_repeat_may_match_a_letter_by_its_code() -> Non
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_grammar_allows_items_after_a_prefix_and_dots_in_a_uris_ipv6() -> None:
+    from test_ranges import judge
+
+    assert judge({"type": "array", "prefixItems": [{}]})("[1, 2]")
+    assert judge({"type": "string", "format": "uri"})('"http://[::1.2.3.4]"')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_an_objects_properties_may_come_in_any_order() -> None:
     from test_ranges import judge
 

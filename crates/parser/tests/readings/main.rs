@@ -544,6 +544,21 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic = "it failed"]
+    fn a_stop_string_may_end_an_answer_that_its_grammar_allows() {
+        let setup = Setup { constraint: Some(Constraint::Grammar), ..Setup::default() };
+        assert!(parse(setup, "yes", End::StopString("\n")).1.is_ok(), "it failed");
+    }
+
+    #[test]
+    #[should_panic = "it failed"]
+    fn a_stop_string_may_end_an_answer_with_no_reasoning_to_hide() {
+        let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
+        let (_, result) = parse(reasoning(BeginsIn::Either, setup), "Yes", End::StopString("."));
+        assert!(result.is_ok(), "it failed");
+    }
+
+    #[test]
     #[should_panic = "it became a call"]
     fn a_whole_call_that_content_quotes_stays_content() {
         let text = format!("Write {}", hermes("{}"));
