@@ -25,3 +25,5 @@
 
 **A file that is cut at the end of a line.** If its writer has died or cannot be seen, it is byte for byte a file whose last tenants were revoked. That must be taken within a second. No false key is valid then.
 A mark at the end would tell the two apart, but only in files that have one.
+
+**The fix had a bug of its own**, which another independent check found. `baton up` compared a last line with the file as it was at its start, and nodes compare it with the last whole text. So after a change of the secret that every node had taken, it restarted none. It now follows the file as they do. The end of the same test failed before.

@@ -34,6 +34,8 @@ pub(crate) struct Receipt {
     pub(crate) tally: Arc<Mutex<Tally>>,
     pub(crate) spans: SmallVec<[Span; 1]>,
     pub(crate) end: End,
+    /// They take most of the bytes, and come after the text.
+    pub(crate) has_logprobs: bool,
 }
 
 /// The tokens of one choice that some bytes hold.
@@ -56,12 +58,14 @@ impl Receipt {
     /// The receipt for the first `bytes` of its `total`, with their share of its tokens.
     pub(crate) fn part(&self, bytes: usize, total: usize) -> Option<Self> {
         let share = |&span @ Span { from, to, .. }: &Span| {
-            let tokens = (u64::from(to.saturating_sub(from)) * bytes as u64).div_ceil(total as u64);
+            let all = to.saturating_sub(from) as usize;
+            let tokens =
+                if self.has_logprobs { all.min(bytes) } else { (all * bytes).div_ceil(total) };
             Span { to: from + tokens as u32, ..span }
         };
         (bytes > ENVELOPE_BYTES).then(|| {
             let spans = self.spans.iter().map(share).collect();
-            Self { tally: self.tally.clone(), spans, end: End::Nothing }
+            Self { tally: self.tally.clone(), spans, end: End::Nothing, ..*self }
         })
     }
 
@@ -91,5 +95,22 @@ impl Receipt {
 impl Tally {
     pub(crate) fn set_outcome(&mut self, code: Code) {
         self.meter.iter_mut().for_each(|it| it.set_outcome(code.as_str()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::smallvec;
+
+    use super::*;
+
+    #[test]
+    fn text_that_comes_before_its_log_probabilities_counts_in_full() {
+        for (has_logprobs, counted) in [(false, 10), (true, 500)] {
+            let tally = Arc::new(Mutex::new(Tally { choices: smallvec![], meter: None }));
+            let spans = smallvec![Span { choice: 0, from: 0, to: 500 }];
+            let receipt = Receipt { tally, spans, end: End::Answer, has_logprobs };
+            assert_eq!(receipt.part(4000, 200_000).unwrap().spans[0].to, counted);
+        }
     }
 }

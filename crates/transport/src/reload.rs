@@ -7,10 +7,11 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use baton_runtime::{Secret, Trouble, single_threaded_runtime};
+use baton_runtime::{Mutex, Secret, Trouble, single_threaded_runtime};
 use rustix::fs::{StatVfsMountFlags, fstatfs, fstatvfs};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
@@ -82,12 +83,31 @@ fn read_first(path: &Path, has_writer: HasWriter) -> Result<String, String> {
     }
 }
 
-/// For whoever restarts a node unasked. That reads the file again, so a last line that was not in its
-/// `first` text needs its end.
-pub fn check_for_restart(path: &Path, first: &str) -> Result<(), String> {
-    let Reading { file, text } = Reading::of(path)?;
-    let is_whole = ends_a_line(&text, first) || is_mounted_secret(&file, path);
-    is_whole.then_some(()).ok_or_else(|| UNFINISHED.into())
+/// For whoever restarts nodes unasked. One that starts reads the file again, and could take half a line.
+#[derive(Clone)]
+pub struct LastWhole(Arc<Mutex<InUse>>);
+
+impl LastWhole {
+    /// Keeps up with the file as running nodes do.
+    pub fn follow(file: InUse) -> io::Result<Self> {
+        let last = Arc::new(Mutex::new(file.clone()));
+        let kept = last.clone();
+        follow(file, move |text| {
+            text.clone_into(&mut kept.lock().1);
+            Ok(())
+        })?;
+        Ok(Self(last))
+    }
+
+    /// An error, with the file's name, unless a running node would take it as it is now.
+    pub fn check(&self) -> Result<(), String> {
+        let (path, last) = self.0.lock().clone();
+        let check = |Reading { file, text }| {
+            let is_whole = ends_a_line(&text, &last) || is_mounted_secret(&file, &path);
+            is_whole.then_some(()).ok_or_else(|| UNFINISHED.to_owned())
+        };
+        Reading::of(&path).and_then(check).map_err(|error| format!("{}: {error}", path.display()))
+    }
 }
 
 /// Gives `apply` the file's text at once, on SIGHUP, and whenever it has changed. If `apply` fails it must have

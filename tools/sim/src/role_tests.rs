@@ -115,6 +115,13 @@ fn the_last_worker_serves_a_request_that_its_pool_holds_only_once() {
     }
 }
 
+#[test]
+fn the_last_worker_does_not_count_a_requests_own_stream_against_its_prompt() {
+    let scenario = elastic(1, 1, 40_000).loaded(1.0, [200_000, 5], 5..6);
+    let decode = scenario.setup.with_role(Role::Decode).next().unwrap();
+    assert_eq!(scenario.with(2000..100_000, Harm::Kill(decode)).play().1[0].fate(), Fate::Complete);
+}
+
 /// The two do not fit together, so one of them is also paused there, and computed again.
 #[test]
 fn the_last_worker_goes_on_with_streams_that_its_pool_holds_only_once() {

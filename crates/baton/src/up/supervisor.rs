@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::signal;
 use baton_protocol::{Role, Zone};
-use baton_transport::reload::{self, InUse};
+use baton_transport::reload::LastWhole;
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
@@ -46,8 +46,8 @@ pub struct Supervisor {
     /// Of a gateway's public port.
     pub scheme: &'static str,
     pub restarts: bool,
-    /// Its files of keys and secrets, as they were when the fleet started.
-    pub key_files: Vec<InUse>,
+    /// Its files of keys and secrets.
+    pub key_files: Vec<LastWhole>,
     pub has_usage_log: bool,
     /// That log, if it is a socket. The node inherits it as its standard input.
     pub log_socket: Option<File>,
@@ -112,9 +112,9 @@ impl Supervisor {
     /// A node that starts would take half a key for a last line with no newline.
     async fn wait_for_whole_files(&self) {
         for file in &self.key_files {
-            let check = |(path, first): InUse| move || reload::check_for_restart(&path, &first);
+            let check = |file: LastWhole| move || file.check();
             while let Ok(Err(error)) = spawn_blocking(check(file.clone())).await {
-                log(&self.name, format_args!("cannot start: {}: {error}", file.0.display()));
+                log(&self.name, format_args!("cannot start: {error}"));
                 sleep(BACK_OFF_MAX).await;
             }
         }

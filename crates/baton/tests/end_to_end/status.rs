@@ -232,6 +232,14 @@ fn up_restarts_no_gateway_with_a_file_of_keys_that_has_been_cut_short_since() {
     wait_until("its restart", || fleet.node("gateway-0").unwrap().pid != pid);
     wait_until("its health", || api.get("/health").status == 200);
     api.assert_answers(&Chat::new(1, 2).key("sk-2"));
+
+    // Running nodes take this one, since its last line has been whole before.
+    fs::write(&keys, "shop sk-3\nbank sk-2\n").unwrap();
+    wait_until("the new key", || api.ask(&Chat::new(2, 2).key("sk-3")).ending == "length");
+    // `baton up` reads it four times a second too.
+    thread::sleep(Duration::from_secs(1));
+    fs::write(&keys, "bank sk-2").unwrap();
+    crash(&fleet, "gateway-0");
 }
 
 #[test]

@@ -38,7 +38,9 @@ impl Metering {
         end: End,
     ) -> Box<UnsentReceipt> {
         let Tally { choices, meter } = &mut *self.tally.lock();
+        let mut has_logprobs = false;
         let span = |renderer: &Renderer| {
+            has_logprobs |= renderer.parsing.as_ref().is_some_and(|it| it.has_logprobs());
             let cursor = renderer.cursor.as_ref().filter(|_| !renderer.has_failed())?;
             let choice = renderer.parsing.as_ref().map_or(0, |it| it.choice());
             if choice == 0 && self.needs_name {
@@ -48,7 +50,7 @@ impl Metering {
             Some(Span { choice, from: mem::replace(&mut choices[choice].rendered, to), to })
         };
         let spans = renderers.filter_map(span).collect();
-        self.socket.expect(Receipt { tally: self.tally.clone(), spans, end })
+        self.socket.expect(Receipt { tally: self.tally.clone(), spans, end, has_logprobs })
     }
 }
 

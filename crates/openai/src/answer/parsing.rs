@@ -114,6 +114,10 @@ impl Parsing {
         self.shared.lock().choices.logprobs[self.choice].extend(logprobs);
     }
 
+    pub(super) fn has_logprobs(&self) -> bool {
+        self.spans.is_some()
+    }
+
     pub(super) fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
