@@ -13,7 +13,8 @@ const PAGE: &str = "docs/known-issues.md";
 /// In the name of each module or file that has such tests.
 const MARK: &str = "known_issues";
 
-const VLLM_TESTS: &str = "tests/test_known_issues.py";
+/// Those that need a vLLM of a special kind stay in the file that starts it.
+const VLLM_TESTS: [&str; 2] = ["tests/test_known_issues.py", "tests/test_gateway_reasoning.py"];
 
 pub fn test() -> Result<()> {
     check()?;
@@ -21,14 +22,14 @@ pub fn test() -> Result<()> {
     run(&format!("cargo test --workspace --tests --no-fail-fast {MARK}"))?;
     run("cargo build --profile test")?;
     run("tools/check/run --baton target/debug/baton known-issues")?;
-    if !Path::new("python").join(VLLM_TESTS).exists() {
+    if !Path::new("python").join(VLLM_TESTS[0]).exists() {
         return Ok(());
     }
     if !vllm::is_installed()? {
-        println!("Skipped python/{VLLM_TESTS}, which needs `cargo xtask install-vllm`.");
+        println!("Skipped those in python/tests, which need `cargo xtask install-vllm`.");
         return Ok(());
     }
-    vllm::test(&[VLLM_TESTS])
+    vllm::test(&[VLLM_TESTS[0], VLLM_TESTS[1], "-m", "xfail"])
 }
 
 pub fn check() -> Result<()> {
@@ -57,7 +58,8 @@ fn find(path: &Path, tests: &mut BTreeSet<String>) -> Result<()> {
     if path.extension().is_some_and(|it| it == "rs" || it == "py") && !path.ends_with(file!()) {
         let (source, path) = (fs::read_to_string(path)?, path.to_string_lossy());
         let module = source.split_once(&format!("mod {MARK} {{")).map_or("", |(_, rest)| rest);
-        let scope = if path.contains(MARK) { &source } else { module };
+        let is_whole = path.contains(MARK) || VLLM_TESTS.iter().any(|it| path.ends_with(it));
+        let scope = if is_whole { &source } else { module };
         tests.extend(expected_to_fail(scope).map(String::from));
     }
     Ok(())
