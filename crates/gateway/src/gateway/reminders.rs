@@ -102,11 +102,14 @@ impl Gateway {
         };
         // Or it may have the last record of the answer's ID.
         let can_hand_on = self.ids.can_hand_on(self.clock.seen_at);
-        !self.is_alone
-            && self.clock.seen_at < self.served_until + baton_ids::MEMORY
-            && self.retry_cache.sampled().any(|(it, expires_at)| {
+        let has_a_log = || {
+            self.retry_cache.sampled().any(|(it, expires_at)| {
                 self.clock.seen_at < expires_at && !(can_hand_on && it.kept_on.is_some_and(is_kept))
             })
+        };
+        !self.is_alone
+            && self.clock.seen_at < self.served_until + baton_ids::MEMORY
+            && (has_a_log() || self.ids.would_take_an_answer_with_it(self.clock.seen_at))
     }
 
     /// Begins the minute of this gateway's own copy again, and that of its backup.

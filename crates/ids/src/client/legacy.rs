@@ -30,6 +30,11 @@ impl Client {
         self.reaches_a_leader(now) && self.table().is_some() && !self.roster.awaits_a_second()
     }
 
+    /// Whether a sampled answer that is in its minute would be forgotten if it left now. It may have inherited that.
+    pub fn would_take_an_answer_with_it(&self, now: Duration) -> bool {
+        !self.can_hand_on(now) && self.recent.has_a_sampled_answer(now)
+    }
+
     /// A table that lists no gateways has the rules of 0e5492c2, and passes nothing on.
     pub(super) fn gather_legacy(&mut self, now: Duration) {
         if self.roster.present().nth(1).is_some() {

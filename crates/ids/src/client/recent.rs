@@ -78,6 +78,10 @@ impl Recent {
         by_age.into_iter().map(|(_, key)| key)
     }
 
+    pub(super) fn has_a_sampled_answer(&self, now: Duration) -> bool {
+        self.records.values().any(|(until, report)| now < *until && report.is_sampled())
+    }
+
     pub(super) fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
         self.records.get(&key).is_some_and(|(until, it)| now < *until && it.is_cancelled)
     }

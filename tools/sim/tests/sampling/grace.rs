@@ -385,6 +385,25 @@ fn a_drain_waits_for_a_table_that_can_hand_its_answers_on() {
 }
 
 #[test]
+fn so_does_the_drain_of_a_gateway_that_has_only_inherited_answers() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.drain("g0", SECOND);
+    fleet.start("g0");
+    fleet.run(2 * SECOND);
+    fleet.cut_off(TABLE);
+    fleet.gateways.get_mut("g1").unwrap().drain();
+    fleet.run(5 * SECOND);
+    assert!(!fleet.gateways["g1"].is_idle(), "it would leave with its IDs");
+    fleet.lose_the_table();
+    fleet.heal();
+    fleet.drain("g1", 4 * SECOND);
+    fleet.start("g1");
+    fleet.run(63 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
+#[test]
 fn an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
@@ -478,6 +497,20 @@ mod known_issues {
         let mut fleet = Fleet::new(&PAIR);
         let start = fleet.first_tokens("g0", &chat());
         fleet.start("g0");
+        fleet.run(2 * SECOND);
+        fleet.lose_the_table();
+        fleet.run(63 * SECOND);
+        assert_is_kept(&mut fleet, &start);
+    }
+
+    #[test]
+    #[should_panic(expected = "it got another text")]
+    fn an_answer_is_not_handed_on_to_a_gateway_that_has_just_died() {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.kill("g1");
+        fleet.drain("g0", SECOND);
+        ["g0", "g1"].into_iter().for_each(|it| fleet.start(it));
         fleet.run(2 * SECOND);
         fleet.lose_the_table();
         fleet.run(63 * SECOND);
