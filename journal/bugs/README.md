@@ -431,6 +431,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An upgrade lost the last copy of a sampled answer](an-upgrade-lost-the-last-copy.md)
 - [Faults that were admitted, with no row](faults-that-had-no-row.md)
 - [A client that waited at a gateway with no lease](a-client-at-a-gateway-with-no-lease.md)
+- [A request that was refused at its swap kept its ID](a-request-refused-at-its-swap-kept-its-id.md)
+- [A decode that had been paused was slow to drain](a-paused-decode-drained-slowly.md)
 - [What fresh seeds still find](what-fresh-seeds-still-find.md)
 - [A pause that counted as a lost gateway](a-pause-that-counted-as-a-lost-gateway.md)
 - [A gateway flooded its decode with echoes](echoes-that-asked-for-echoes.md)

@@ -18,6 +18,6 @@ The table's sweep could hand on the records of any lease that has ended. That ta
 
 **The test.** `an_answer_outlives_a_rolling_restart_of_gateways_and_then_the_table`.
 
-**The cost.** One command for each sampled answer of a drain's last minute, and up to 1 s more for its exit. What does not fit in that second is not handed on: a check with 40,000 choices and 10 ms between zones lost the oldest third. Answers in their grace could even go before newer ones, and no longer do (`an_answer_in_its_minute_is_handed_on_before_one_in_its_grace`). To begin with the drain, and not at its end, would mend the rest. The others' memory of IDs grows by as much, within its limit.
+**The cost.** One command for each sampled answer of a drain's last minute, and up to 1 s more for its exit. What does not fit in that second is not handed on: a check with 40,000 choices and 10 ms between zones lost the oldest third. Answers in their grace could even go before newer ones, and no longer do (`an_answer_in_its_minute_is_handed_on_before_one_in_its_grace`). To begin with the drain, and not at its end, would mend the rest (`a_drain_hands_on_more_answers_than_fit_in_a_second`). The others' memory of IDs grows by as much, within its limit.
 
 **What is left.** A gateway that is killed, or has no other, hands nothing on: `an_answer_outlives_a_crash_of_its_gateway_and_then_the_table`. Nor are the fake model's answers handed on, since their text is the same. So those can be billed twice.

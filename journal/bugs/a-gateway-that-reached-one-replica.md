@@ -11,6 +11,6 @@ Comparing lists in `baton status` would have missed a firewall, and would have b
 
 **The cost.** While a replica is down, `baton status` has a second line about it, and after a minute `BatonNodeInTrouble` fires for every gateway.
 
-**What is left.** Two different names for one replica count as two replicas.
+**What is left.** Two different names for one replica count as two replicas: `a_gateway_that_lists_one_replica_under_two_names_has_a_trouble`.
 
 **The test.** `a_replica_that_a_gateway_cannot_reach_is_a_trouble_until_it_can`.

@@ -33,6 +33,6 @@ A sum that decays forgets most of one long prompt, and so favours the light tena
 
 The agents' trace, Mooncake at 150 a second and Mooncake in three zones were the same before and with every tenant counted, and were not run again. Each cell is one run.
 
-**What is left.** Tenants that each ask for under a quarter of a worker are still divided by slack alone.
+**What is left.** Tenants that each ask for under a quarter of a worker are still divided by slack alone: `weights_hold_among_tenants_that_each_ask_for_under_a_quarter_of_a_worker`.
 
 **The tests.** `weights_hold_for_long_prompts_that_come_at_random`, `weights_hold_for_long_batch_prompts` and `a_tenant_that_asks_for_more_than_another_hog_gets_no_less_for_that`.

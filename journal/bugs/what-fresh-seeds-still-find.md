@@ -4,8 +4,11 @@
 
 | Seeds | What happens | Why it stays |
 |---|---|---|
-| 16041001694, 16041002959, 712041000355 | Two gateways take a parked log, and the table is lost. The one that has clients ends the answer | It cannot tell whether the other won. [The decode could name that one](a-rival-that-was-back-and-not-yet-listed.md), which would help only if no gateway is lost |
-| 12061000176, 13061001695, 16061000153 | A resume waits for over a minute at a frozen gateway, and its sampled answer is forgotten | The table had never heard of that gateway, or only a lost table had. So nothing began any grace, and the ID's minute was over |
-| 502041000682 | A stream loses its holder to a cut, and goes on without one. Its zone dies 0.2 s after the cut has healed | The dial had yet to get through. To wait for a holder would stop every such stream for as long as a cut lasts |
-| 503041000892, 810000004316 | A replica restarts, and the other two are cut off from each other. There is no leader until that heals | Both voters live, so [the table is kept](a-table-dropped-with-a-healthy-majority.md). The new replica would have to relay Raft's messages. `a_table_serves_though_its_voters_reach_each_other_only_through_a_new_replica` |
+| 16041001694, 16041002959, 712041000355 | Two gateways take a parked log, and the table is lost. The one that has clients ends the answer | It cannot tell whether the other won. [The decode could name that one](a-rival-that-was-back-and-not-yet-listed.md), which would help only if no gateway is lost. `a_parked_log_that_two_gateways_took_outlives_the_table` |
+| 12061000176, 13061001695, 16061000153 | A resume waits for over a minute at a frozen gateway, and its sampled answer is forgotten | The table had never heard of that gateway, or only a lost table had. So nothing began any grace, and the ID's minute was over. `an_answer_outlives_a_resume_that_waits_at_a_paused_gateway_that_a_new_table_never_met` |
+| 502041000682 | A stream loses its holder to a cut, and goes on without one. Its zone dies 0.2 s after the cut has healed | The dial had yet to get through. To wait for a holder would stop every such stream for as long as a cut lasts. `a_stream_outlives_its_zone_just_after_a_cut_from_its_holder_has_healed` |
+| 503041000892, 810000004316, 512000910108 | A replica restarts, or two of five do, and the others are cut off from each other. There is no leader until that heals | The voters live, so [the table is kept](a-table-dropped-with-a-healthy-majority.md). The new replica would have to relay Raft's messages. `a_table_serves_though_its_voters_reach_each_other_only_through_a_new_replica` |
 | 503041001058, until it drifted | A gateway is away for a new table's first minute, and another body takes a running stream's ID. The stream ends with `conflict` | A record has one body. A stream that went on without one could not be cancelled. `a_stream_outlives_the_reuse_of_an_id_that_a_new_table_had_forgotten` |
+| 10000910076 | The same, until the restarted replica loses touch with one voter too. After 10 s a new table is founded | It never became a voter, so this is [the one case that rests on silence](a-table-dropped-with-a-healthy-majority.md). The same relay would mend it. `a_table_outlasts_a_restart_and_a_cut_between_its_other_replicas` |
+| 12000910885 | A duplicate takes a sampled answer over. Its gateway is frozen for 1 s, the decode is killed, and the table is lost. After the new table's minute, both connections end with `superseded` | Each asks the other or the decode for the log, and none is given. The cause has not been traced further. `duplicates_that_lose_their_decode_and_the_table_are_not_both_superseded` |
+| 1077003851 | A request gets `unavailable`, and no token, 223 ms after its cancel was confirmed at another gateway | Its gateway had just thawed, and flipped bits kept breaking its links to the table. It was not traced further. `a_cancel_is_prompt_at_a_gateway_whose_links_keep_breaking` |

@@ -195,3 +195,45 @@ fn a_load_that_is_not_checked_is_caught() {
     });
     assert!(is_caught);
 }
+
+/// Any change may move a seed off its fault. Then look for another of its kind before its row goes.
+mod known_issues {
+    use super::*;
+
+    #[track_caller]
+    fn assert_pass(seeds: &[u64]) {
+        let failures = seeds.iter().flat_map(|&seed| sweep(seed..seed + 1, 1, || ()).failures);
+        let failures = Vec::from_iter(failures);
+        assert!(failures.is_empty(), "{failures:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "Error(Unavailable) without cause")]
+    fn a_parked_log_that_two_gateways_took_outlives_the_table() {
+        assert_pass(&[16_041_001_694, 16_041_002_959, 712_041_000_355]);
+    }
+
+    #[test]
+    #[should_panic(expected = "Error(Unavailable) without cause")]
+    fn a_stream_outlives_its_zone_just_after_a_cut_from_its_holder_has_healed() {
+        assert_pass(&[502_041_000_682]);
+    }
+
+    #[test]
+    #[should_panic(expected = "1 bad endings")]
+    fn duplicates_that_lose_their_decode_and_the_table_are_not_both_superseded() {
+        assert_pass(&[12_000_910_885]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a table was given up without cause")]
+    fn a_table_outlasts_a_restart_and_a_cut_between_its_other_replicas() {
+        assert_pass(&[10_000_910_076]);
+    }
+
+    #[test]
+    #[should_panic(expected = "outlasted its cancel")]
+    fn a_cancel_is_prompt_at_a_gateway_whose_links_keep_breaking() {
+        assert_pass(&[1_077_003_851]);
+    }
+}

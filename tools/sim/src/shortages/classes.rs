@@ -159,9 +159,15 @@ fn weights_are_kept_beside_tenants_that_ask_for_little() {
 
 /// Each tenant has a weight, and sends such prompts at random, for about so many times what prefill can do.
 #[track_caller]
-fn assert_prompts_are_served_by_weight(work: Ask, tenants: [(u16, f64); 2]) {
+fn assert_prompts_are_served_by_weight(work: Ask, [first, second]: [(u16, f64); 2]) {
+    assert_served_by_weight(work, &[(HOG, first.0, first.1), (MODEST, second.0, second.1)]);
+}
+
+/// The tenants are of two kinds, in turns.
+#[track_caller]
+fn assert_served_by_weight(work: Ask, tenants: &[(Tenant, u16, f64)]) {
     let (mut scenario, mut random) = (fleet(100_000), u64::from(work.own));
-    for (tenant, (weight, machines)) in [HOG, MODEST].into_iter().zip(tenants) {
+    for &(tenant, weight, machines) in tenants {
         let (mean_ms, mut at_ms) = (f64::from(work.own) / 135.0 / machines, 500.0);
         let times = std::iter::repeat_with(|| {
             random = baton_model::mix(random + 1);
@@ -174,8 +180,10 @@ fn assert_prompts_are_served_by_weight(work: Ask, tenants: [(u16, f64); 2]) {
     }
     let records = scenario.until(70_000);
     let is_settled = |it: &&Record| it.first_token() > Some(Duration::from_secs(10));
-    let [first, second] = [HOG, MODEST].map(|it| records.of(it).filter(is_settled).count());
-    let ratio = first as f64 / second as f64 / f64::from(tenants[0].0) * f64::from(tenants[1].0);
+    let served = |it: &(Tenant, u16, f64)| records.of(it.0).filter(is_settled).count();
+    let [first, second] =
+        [0, 1].map(|it| tenants[it..].iter().step_by(2).map(served).sum::<usize>());
+    let ratio = first as f64 / second as f64 / f64::from(tenants[0].1) * f64::from(tenants[1].1);
     println!("{first} and {second} of {}, for {tenants:?}", work.own);
     assert!((0.9..1.1).contains(&ratio), "the weights were not kept");
 }
@@ -196,4 +204,18 @@ fn weights_hold_for_long_batch_prompts() {
 fn a_tenant_that_asks_for_more_than_another_hog_gets_no_less_for_that() {
     assert_prompts_are_served_by_weight(ask(8000, 1), [(3, 4.0), (1, 1.0)]);
     assert_prompts_are_served_by_weight(ask(50_000, 1), [(1, 1.0), (1, 4.0)]);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Twelve tenants each ask for a fifth of the worker. A heavy one's share is an eighth.
+    #[test]
+    #[should_panic(expected = "the weights were not kept")]
+    fn weights_hold_among_tenants_that_each_ask_for_under_a_quarter_of_a_worker() {
+        let tenants = Vec::from_iter((0..12).map(|it| (Tenant(it), [3, 1][it as usize % 2], 0.2)));
+        for tokens in [2000, 8000, 20_000, 50_000] {
+            assert_served_by_weight(ask(tokens, 1), &tenants);
+        }
+    }
 }

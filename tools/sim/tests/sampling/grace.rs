@@ -441,6 +441,64 @@ fn second_choice() -> Chat {
 mod known_issues {
     use super::*;
 
+    /// A worker's own pause breaks its links too.
+    #[test]
+    #[should_panic(expected = "it waited for a gateway that was back")]
+    fn an_idle_decode_whose_link_broke_and_was_mended_drains_at_once() {
+        let drains_at_once = |does_break: bool| {
+            let mut fleet = Fleet::new(&LONE);
+            let client = fleet.ask("g0", &chat());
+            fleet.read(client, 10);
+            let decode = fleet.busy_decode();
+            fleet.read_all(client).answer();
+            if does_break {
+                fleet.sever("g0", decode);
+                fleet.heal();
+            }
+            fleet.run(3 * SECOND);
+            fleet.workers.get_mut(decode).unwrap().0.drain();
+            fleet.run(5 * SECOND);
+            fleet.workers[decode].0.is_drained()
+        };
+        assert!(drains_at_once(false), "the control");
+        assert!(drains_at_once(true), "it waited for a gateway that was back");
+    }
+
+    /// A round trip to the table takes 0.4 s, so that a few thousand answers are too many.
+    #[test]
+    #[should_panic(expected = "it got another text")]
+    fn a_drain_hands_on_more_answers_than_fit_in_a_second() {
+        let is_kept_before = |answers: usize| {
+            let mut fleet = Fleet::new(&PAIR);
+            let start = fleet.first_tokens("g0", &chat());
+            for round in 0..answers / 20 {
+                let clients = Vec::from_iter((0..20).map(|number| {
+                    let chat = chat_of(&format!("{round} {number}"), HARMLESS);
+                    fleet.ask("g0", &Chat { max_tokens: 2, ..chat })
+                }));
+                clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
+            }
+            fleet.run(STEP);
+            let gateway = fleet.gateways.get_mut("g0").unwrap();
+            gateway.drain();
+            gateway.stop(fleet.now);
+            while !fleet.gateways["g0"].has_left() {
+                fleet.stalled.insert((TABLE, "g0"));
+                fleet.run(SECOND * 2 / 5);
+                fleet.stalled = [("g0", TABLE)].into();
+                fleet.run(STEP);
+                fleet.heal();
+            }
+            fleet.start("g0");
+            fleet.run(2 * SECOND);
+            fleet.lose_the_table();
+            fleet.run(63 * SECOND);
+            fleet.whole("g1", &chat()).answer().starts_with(&start.tokens)
+        };
+        assert!(is_kept_before(1000), "the control");
+        assert!(is_kept_before(5000), "it got another text");
+    }
+
     #[test]
     #[should_panic(expected = "cannot be")]
     fn an_answer_outlives_a_resume_that_waits_at_a_paused_gateway_that_a_new_table_never_met() {

@@ -275,6 +275,26 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a refused request kept its ID")]
+    fn a_request_that_is_refused_at_its_swap_leaves_its_id_unknown() {
+        let ending_of_another_body = |is_at_its_swap: bool| {
+            let mut fleet = Fleet::new(&PAIR);
+            fleet.stalls_at_a_swap = is_at_its_swap;
+            fleet.stalled.extend((!is_at_its_swap).then_some(("g0", TABLE)));
+            let refused = fleet.whole("g0", &chat());
+            refused.assert_failed_with("table");
+            assert!(refused.tokens.is_empty());
+            fleet.heal();
+            fleet.run(2 * SECOND);
+            fleet.whole("g0", &chat_of("id", TokenId(10))).ending.unwrap().map_err(|it| it.code)
+        };
+        assert_eq!(ending_of_another_body(false), Ok(()), "the control");
+        let ending = ending_of_another_body(true);
+        assert_ne!(ending, Err(Code::Conflict), "a refused request kept its ID");
+        assert_eq!(ending, Ok(()));
+    }
+
+    #[test]
     #[should_panic(expected = "cannot be continued")]
     fn a_stream_outlives_a_rival_that_took_its_log_and_died_with_the_table_before_it_won() {
         let mut fleet = Fleet::new(&PAIR);
