@@ -35,4 +35,7 @@ The agents' trace, Mooncake at 150 a second and Mooncake in three zones were the
 
 **What is left.** Tenants that each ask for under a quarter of a worker are still divided by slack alone: `weights_hold_among_tenants_that_each_ask_for_under_a_quarter_of_a_worker`.
 
+A later independent check on real processes found that a tenant just under its share was refused more often beside a flood: 35 times of 546, against 18, and in each of five pairs.
+The simulator does not show that the fix did it. For five lengths it has 104 refusals, 117 if nobody counts as a flood, and 146 if a flood must ask for 1.4 times its share. So nothing changed, and `a_tenant_just_under_its_share_is_served_in_its_bursts` is expected to fail.
+
 **The tests.** `weights_hold_for_long_prompts_that_come_at_random`, `weights_hold_for_long_batch_prompts` and `a_tenant_that_asks_for_more_than_another_hog_gets_no_less_for_that`.

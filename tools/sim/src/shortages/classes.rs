@@ -163,9 +163,7 @@ fn assert_prompts_are_served_by_weight(work: Ask, [first, second]: [(u16, f64); 
     assert_served_by_weight(work, &[(HOG, first.0, first.1), (MODEST, second.0, second.1)]);
 }
 
-/// The tenants are of two kinds, in turns.
-#[track_caller]
-fn assert_served_by_weight(work: Ask, tenants: &[(Tenant, u16, f64)]) {
+fn asking_at_random(work: Ask, tenants: &[(Tenant, u16, f64)]) -> Scenario {
     let (mut scenario, mut random) = (fleet(100_000), u64::from(work.own));
     for &(tenant, weight, machines) in tenants {
         let (mean_ms, mut at_ms) = (f64::from(work.own) / 135.0 / machines, 500.0);
@@ -178,7 +176,13 @@ fn assert_served_by_weight(work: Ask, tenants: &[(Tenant, u16, f64)]) {
         let own = scenario.scripts.iter_mut().filter(|it| it.plan.tenant == tenant);
         own.for_each(|it| it.weight = Weight::new(weight).unwrap());
     }
-    let records = scenario.until(70_000);
+    scenario
+}
+
+/// The tenants are of two kinds, in turns.
+#[track_caller]
+fn assert_served_by_weight(work: Ask, tenants: &[(Tenant, u16, f64)]) {
+    let records = asking_at_random(work, tenants).until(70_000);
     let is_settled = |it: &&Record| it.first_token() > Some(Duration::from_secs(10));
     let served = |it: &(Tenant, u16, f64)| records.of(it.0).filter(is_settled).count();
     let [first, second] =
@@ -208,6 +212,17 @@ fn a_tenant_that_asks_for_more_than_another_hog_gets_no_less_for_that() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was refused")]
+    fn a_tenant_just_under_its_share_is_served_in_its_bursts() {
+        let refusals = [16_000, 18_000, 20_000, 22_000, 50_000].map(|tokens| {
+            let tenants = [(HOG, 1, 2.2), (MODEST, 1, 0.43)];
+            let records = asking_at_random(ask(tokens, 1), &tenants).until(70_000);
+            records.of(MODEST).filter(|it| it.fate() == Fate::Busy).count()
+        });
+        assert_eq!(refusals, [0; 5], "it was refused");
+    }
 
     /// Twelve tenants each ask for a fifth of the worker. A heavy one's share is an eighth.
     #[test]
