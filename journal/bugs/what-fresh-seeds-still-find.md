@@ -1,6 +1,6 @@
 # What fresh seeds still find
 
-**Found by** about 130,000 fresh seeds of the simulator. Its judge allows none of these, so each seed fails.
+**Found by** about 130,000 fresh seeds of the simulator, and a later sweep of over 140,000. Its judge allows none of these, so each seed fails.
 
 | Seeds | What happens | Why it stays |
 |---|---|---|
@@ -11,4 +11,8 @@
 | 503041001058, until it drifted | A gateway is away for a new table's first minute, and another body takes a running stream's ID. The stream ends with `conflict` | A record has one body. A stream that went on without one could not be cancelled. `a_stream_outlives_the_reuse_of_an_id_that_a_new_table_had_forgotten` |
 | 10000910076 | The same, until the restarted replica loses touch with one voter too. After 10 s a new table is founded | It never became a voter, so this is [the one case that rests on silence](a-table-dropped-with-a-healthy-majority.md). The same relay would mend it. `a_table_outlasts_a_restart_and_a_cut_between_its_other_replicas` |
 | 12000910885 | A duplicate takes a sampled answer over. Its gateway is frozen for 1 s, the decode is killed, and the table is lost. After the new table's minute, both connections end with `superseded` | Each asks the other or the decode for the log, and none is given. The cause has not been traced further. `duplicates_that_lose_their_decode_and_the_table_are_not_both_superseded` |
-| 1077003851 | A request gets `unavailable`, and no token, 223 ms after its cancel was confirmed at another gateway | Its gateway had just thawed, and flipped bits kept breaking its links to the table. It was not traced further. `a_cancel_is_prompt_at_a_gateway_whose_links_keep_breaking` |
+| 1077003851, 12077006017 | A request gets `unavailable`, and no token, 227 or 203 ms after a cancel that another gateway confirmed | Flipped bits kept breaking its gateway's links to the table, or those had just been cut. It was not traced further. `a_cancel_is_prompt_at_a_gateway_whose_links_keep_breaking` |
+| 12077002987, 10077003038 | The leader of five replicas is killed, and one election after another chooses nobody. Requests with IDs are refused for longer than the judge allows | Terms rise every 0.1 s, as when four voters split. No fix was tried. `a_leaders_death_costs_only_a_moment_though_votes_split` |
+| 12077005813, 13077004022, 13077005509, 16077006048 | A stream ends with `superseded`, though its duplicate was refused as the table failed | Sorted by their endings, and not traced. `an_answer_that_is_lost_beside_a_refused_duplicate_is_not_called_superseded` |
+| 12077002853, 13077003994, 13077008957, 16077000010, 16077006339 | The table loses its majority, beside a duplicate or a gateway that is paused or cut off. A sampled answer then gets `unavailable` | Not traced, so they may be of the first kinds here, or of new ones. `a_sampled_answer_outlives_a_lost_table_among_other_faults` |
+| 10077005832 | A resume of the fake model's gets `unavailable`, 20 s after a burst of faults in the table | Not traced. `a_resume_is_served_once_a_burst_of_faults_in_the_table_is_over` |

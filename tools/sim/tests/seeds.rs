@@ -236,4 +236,28 @@ mod known_issues {
     fn a_cancel_is_prompt_at_a_gateway_whose_links_keep_breaking() {
         assert_pass(&[1_077_003_851]);
     }
+
+    #[test]
+    #[should_panic(expected = "without cause")]
+    fn a_leaders_death_costs_only_a_moment_though_votes_split() {
+        assert_pass(&[12_077_002_987]);
+    }
+
+    #[test]
+    #[should_panic(expected = "Error(Unavailable) without cause")]
+    fn a_sampled_answer_outlives_a_lost_table_among_other_faults() {
+        assert_pass(&[
+            12_077_002_853,
+            13_077_003_994,
+            13_077_008_957,
+            16_077_000_010,
+            16_077_006_339,
+        ]);
+    }
+
+    #[test]
+    #[should_panic(expected = "Error(Unavailable) without cause")]
+    fn a_resume_is_served_once_a_burst_of_faults_in_the_table_is_over() {
+        assert_pass(&[10_077_005_832]);
+    }
 }
