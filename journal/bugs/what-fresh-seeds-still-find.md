@@ -1,6 +1,6 @@
 # What fresh seeds still find
 
-**Found by** about 130,000 fresh seeds of the simulator, and a later sweep of over 140,000. Its judge allows none of these, so each seed fails.
+**Found by** about 130,000 fresh seeds of the simulator, and a later sweep of 190,000. Its judge allows none of these, so each seed fails.
 
 | Seeds | What happens | Why it stays |
 |---|---|---|
@@ -16,3 +16,13 @@
 | 12077005813, 13077004022, 13077005509, 16077006048 | A stream ends with `superseded`, though its duplicate was refused as the table failed | Sorted by their endings, and not traced. `an_answer_that_is_lost_beside_a_refused_duplicate_is_not_called_superseded` |
 | 12077002853, 13077003994, 13077008957, 16077000010, 16077006339 | The table loses its majority, beside a duplicate or a gateway that is paused or cut off. A sampled answer then gets `unavailable` | Not traced, so they may be of the first kinds here, or of new ones. `a_sampled_answer_outlives_a_lost_table_among_other_faults` |
 | 10077005832 | A resume of the fake model's gets `unavailable`, 20 s after a burst of faults in the table | Not traced. `a_resume_is_served_once_a_burst_of_faults_in_the_table_is_over` |
+
+## Sorted by their faults alone
+
+These come from the later sweep, and their logs were not read. None gave two texts or served a cancelled ID.
+
+| Seeds | The kind that they look like |
+|---|---|
+| 500077004084, 501077006507, 502077000878, 502077001622, 502077005194 | A stream's zone is lost during a cut from its holder, or just after |
+| 502077007100, 502077009122 | A sampled answer is lost after two zones were killed within 0.3 s. It waits for 91 s first |
+| 500077002647, 501077000313, 501077001241, 501077002832, 502077006062, 502077008586 | Replicas restart while the voters are cut off from each other, so there is no leader |
