@@ -11,6 +11,7 @@
 A second check drained a gateway while the table had no majority, and nothing was handed on. So a drain now waits for a table that has another gateway, as it does for a last copy of a log (`a_drain_waits_for_a_table_that_can_hand_its_answers_on`). That can add a minute to it. If the table is away for longer, the answers are still lost (`an_answer_outlives_a_gateway_that_leaves_during_an_outage_of_the_table`). To hand them straight to a peer would mend that, and has not been built.
 
 That check then drained a gateway that had only inherited answers, and it did not wait, since it had no log. Now any sampled record in its minute counts (`so_does_the_drain_of_a_gateway_that_has_only_inherited_answers`).
+So such a drain takes a minute if the replicas stop with it, where it took 3 s.
 It also killed a gateway just before another drained. The table still chose it as an heir for 3 s, and no heir acknowledges. That is open: `an_answer_is_not_handed_on_to_a_gateway_that_has_just_died`.
 
 **Options.** To ask every decode about each ID that a new table refuses would cover a crash too. But an old log on a decode proves nothing about who went on from it, so it could give a second ending.

@@ -8,6 +8,8 @@
 
 **The fix.** The worker remembers, and takes the strikes back if it meets the same vLLM again. The process id alone would not do, since a container's next vLLM may have the same. So any refused or failed check of its health also shows that it is another.
 
-**The cost.** None that we know of. While the engines are paused, such a request is still refused.
+**Wrong guess.** We thought that this cost nothing. Another independent check had one body freeze its vLLM for 14 s, and that was then never barred: seven freezes in 50 s. Now a request that was in an engine's last such pause too keeps its strikes (`a_request_that_was_in_two_long_pauses_in_a_row_stays_blamed`).
+
+**The cost.** Such a body freezes each engine once more before it is barred. While the engines are paused, an innocent request is still refused.
 
 **The test.** `nobody_stays_blamed_by_a_vllm_that_was_only_paused_for_long`, and the finder's script.

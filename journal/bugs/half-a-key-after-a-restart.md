@@ -27,3 +27,4 @@
 A mark at the end would tell the two apart, but only in files that have one.
 
 **The fix had a bug of its own**, which another independent check found. `baton up` compared a last line with the file as it was at its start, and nodes compare it with the last whole text. So after a change of the secret that every node had taken, it restarted none. It now follows the file as they do. The end of the same test failed before.
+That in turn forgot the first text after a bad edit that nodes had rejected, so undoing the edit left them down. It now knows both texts (`up_restarts_a_gateway_once_a_bad_edit_of_its_keys_has_been_undone`). Running nodes still call the restored file a trouble until it has its newline.

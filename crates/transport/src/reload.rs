@@ -85,28 +85,33 @@ fn read_first(path: &Path, has_writer: HasWriter) -> Result<String, String> {
 
 /// For whoever restarts nodes unasked. One that starts reads the file again, and could take half a line.
 #[derive(Clone)]
-pub struct LastWhole(Arc<Mutex<InUse>>);
+pub struct LastWhole {
+    /// Nodes may have rejected every later text.
+    first: InUse,
+    last: Arc<Mutex<String>>,
+}
 
 impl LastWhole {
     /// Keeps up with the file as running nodes do.
     pub fn follow(file: InUse) -> io::Result<Self> {
-        let last = Arc::new(Mutex::new(file.clone()));
+        let last = Arc::new(Mutex::new(file.1.clone()));
         let kept = last.clone();
-        follow(file, move |text| {
-            text.clone_into(&mut kept.lock().1);
+        follow(file.clone(), move |text| {
+            text.clone_into(&mut kept.lock());
             Ok(())
         })?;
-        Ok(Self(last))
+        Ok(Self { first: file, last })
     }
 
-    /// An error, with the file's name, unless a running node would take it as it is now.
+    /// An error, with the file's name, if its last line is new and has no end.
     pub fn check(&self) -> Result<(), String> {
-        let (path, last) = self.0.lock().clone();
+        let (path, first) = &self.first;
+        let known = format!("{first}\n{}", *self.last.lock());
         let check = |Reading { file, text }| {
-            let is_whole = ends_a_line(&text, &last) || is_mounted_secret(&file, &path);
+            let is_whole = ends_a_line(&text, &known) || is_mounted_secret(&file, path);
             is_whole.then_some(()).ok_or_else(|| UNFINISHED.to_owned())
         };
-        Reading::of(&path).and_then(check).map_err(|error| format!("{}: {error}", path.display()))
+        Reading::of(path).and_then(check).map_err(|error| format!("{}: {error}", path.display()))
     }
 }
 

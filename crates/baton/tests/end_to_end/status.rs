@@ -243,6 +243,17 @@ fn up_restarts_no_gateway_with_a_file_of_keys_that_has_been_cut_short_since() {
 }
 
 #[test]
+fn up_restarts_a_gateway_once_a_bad_edit_of_its_keys_has_been_undone() {
+    let keys = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&keys, "bank sk-1").unwrap();
+    let fleet = start(&format!("--decode 1 --api-keys {}", keys.display()));
+    fs::write(&keys, "bank\n").unwrap();
+    thread::sleep(Duration::from_secs(1));
+    fs::write(&keys, "bank sk-1").unwrap();
+    crash(&fleet, "gateway-0");
+}
+
+#[test]
 fn a_lost_etcd_is_a_trouble_until_it_is_back() {
     let [mut etcd] = Etcd::cluster();
     let gateway = Lone::start(&format!("gateway {}", etcd.flags()));

@@ -55,6 +55,18 @@ fn nobody_stays_blamed_by_a_vllm_that_was_only_paused_for_long() {
     }
 }
 
+#[test]
+fn a_request_that_was_in_two_long_pauses_in_a_row_stays_blamed() {
+    let mut worker = greeted(worker(Role::Prefill));
+    for (attempt, is_pardoned) in [(1, true), (1, false), (1, false), (2, true)] {
+        assert!(is_admitted(&mut worker, prompt(attempt, 0, 1000)));
+        worker.engine_died(NOW);
+        worker.engine_found(engine(8, Role::Prefill));
+        let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
+        assert_eq!(actions(&mut worker).iter().any(is_cleared), is_pardoned);
+    }
+}
+
 /// It takes 140 ms at the pace that was measured at the start, and would be failed after 60.
 #[test]
 fn a_prompt_that_would_be_failed_is_refused_until_vllm_proves_quicker() {
