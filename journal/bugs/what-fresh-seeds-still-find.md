@@ -26,3 +26,9 @@ These come from the later sweep, and their logs were not read. None gave two tex
 | 500077004084, 501077006507, 502077000878, 502077001622, 502077005194 | A stream's zone is lost during a cut from its holder, or just after |
 | 502077007100, 502077009122 | A sampled answer is lost after two zones were killed within 0.3 s. It waits for 91 s first |
 | 500077002647, 501077000313, 501077001241, 501077002832, 502077006062, 502077008586 | Replicas restart while the voters are cut off from each other, so there is no leader |
+
+## The whole sweep
+
+It went on to 300,000 seeds: 10,000 of each of 30 kinds, from 77,000,000 within each. The first half ran on eac4d671, and the rest mostly on 05cf6904. 42 failed, so 15 are not sorted above.
+Of those, 1012077008021 ends both duplicates with `superseded`, as it did at bda13351. The others end with a needless error, and were not traced. Among them are 1002077009330 with `busy`, and 3000077004630 with `cancelled`.
+None of the 42 was reported for a wrong token, two texts or a cancelled ID that was served.
