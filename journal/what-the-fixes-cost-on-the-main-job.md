@@ -27,3 +27,16 @@ The same, with `--duration 20s`. Every run was again 100% good, with no wrong to
 | Memory for a stream, KiB | 96.3, 96.2, 95.9 | 102.7, 102.6, 102.8 |
 
 CPU is within the noise. The gateways take 6 KiB more for each stream, and which fix does that was not traced.
+
+## With all the fixes
+
+The same again. Every run was 100% good, with no wrong token.
+
+| | 0e5492c2 | 5efb248f |
+|---|---|---|
+| CPU for a token, µs | 29.36, 28.57, 29.22 | 30.85, 29.01, 30.47 |
+| First token at p99, ms | 120, 120, 114 | 122, 138, 124 |
+| Slowest cancel, ms | 16.4, 20.3, 17.8 | 17.8, 17.1, 19.8 |
+| Memory for a stream, KiB | 96.0, 96.1, 96.2 | 104.9, 105.0, 104.9 |
+
+The median CPU is 4% higher, mostly at the gateways, and each new run is above the old one before it. A stream takes 9 KiB more there. Neither was traced to a fix.
