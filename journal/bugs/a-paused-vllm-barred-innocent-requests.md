@@ -10,6 +10,6 @@
 
 **Wrong guess.** We thought that this cost nothing. Another independent check had one body freeze its vLLM for 14 s, and that was then never barred: seven freezes in 50 s. Now a request that was in an engine's last such pause too keeps its strikes (`a_request_that_was_in_two_long_pauses_in_a_row_stays_blamed`).
 
-**The cost.** Such a body freezes each engine once more before it is barred. While the engines are paused, an innocent request is still refused.
+**The cost.** Such a body freezes each engine once more before it is barred. In a run of 110 s with three engines that made six freezes, and none after 42 s. Before the first fix it made two, which the finder's script demands, so that still fails. While the engines are paused, an innocent request is still refused.
 
 **The test.** `nobody_stays_blamed_by_a_vllm_that_was_only_paused_for_long`, and the finder's script.
