@@ -280,6 +280,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Log-probabilities let a client beat its limit of tokens](log-probabilities-beat-the-limit.md)
 - [An idle last worker was busy for ever](an-idle-last-worker-was-busy.md)
 - [Long streams that lose their worker starve in an overload](long-streams-starve-in-an-overload.md)
+- [What the outside check still finds](what-the-outside-check-still-finds.md)
 - [`baton usage` was slow, brittle, and short after a kill](faults-of-the-usage-sum.md)
 - [Fields that were silently ignored](fields-that-were-ignored.md)
 - [Half a key in a new file, and comments that were keys](half-a-key-in-a-new-file.md)
