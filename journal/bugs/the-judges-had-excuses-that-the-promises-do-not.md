@@ -61,3 +61,11 @@ The vLLM tests' `has_moved` compared digests, and so held for every stream. They
 **What stays.** Beside most faults of workers the check accepts any refusal, by F3's 10 s. R6 is judged only by time, from 100 tokens on, since nothing else shows from outside that an answer was generated again.
 
 **The cost.** None to the product.
+
+## What a second reading did not uphold
+
+An independent check read the later changes to tests and judges, and upheld eight commits of ten. These are not mended:
+
+- `opened_before_the_loss` allows 1.2 s and 25 µs a token, where its row says 0.1 s for a short prompt.
+- `lost_its_log` counts any lost decode of the model, any lost gateway of another zone as a lost backup, and gateways that drained or exited.
+- 8fa3a6ba weakened three tests in `sampling/grace.rs`. `a_new_table_gets_the_latest_of_an_ids_answers` lost its case of another body that directly follows an answer. The case of an answer cut short beside a dead gateway was deleted, though its bug is open. `a_dead_gateway_keeps_no_whole_answer_from_a_new_request` fails at its first fault, so its second never runs.
