@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use baton_model::{PageLayout, Profile, Prompt, Reference, TokenId, mix};
+use baton_model::{
+    Finish, PageLayout, Profile, Prompt, Reference, Sample, SampledAnswer, TokenId, mix,
+};
 use serde_json::Value;
 
 fn tokenise(messages: &Value) -> Vec<TokenId> {
@@ -39,6 +41,33 @@ fn prefilling_the_answer_so_far_continues_the_same_answer() {
     let answer: Vec<_> = Reference::new(&sequence, 60, true).collect();
     sequence.extend(answer[..25].iter().map(|(word, _)| word.id()));
     assert_eq!(Reference::new(&sequence, 35, true).collect::<Vec<_>>(), answer[25..]);
+}
+
+#[test]
+fn a_draw_is_mixed_in_with_the_total_and_the_look() {
+    for draw in 0..4 {
+        let hash = mix(7 ^ mix(9) ^ u64::from(draw));
+        assert_eq!(u64::from(Sample::new(7, 9, draw).word.bits()), hash & 0x3_ffff);
+    }
+}
+
+#[test]
+fn a_sampled_answer_takes_each_of_its_four_words_and_then_keeps_to_it() {
+    let reference = Reference::new(&[TokenId(1)], 2, true);
+    let firsts = reference.draws().map(|draw| draw.unwrap().0);
+    for first in firsts {
+        let (mut answer, mut reference) =
+            (SampledAnswer::new(reference.clone()), reference.clone());
+        assert!(!answer.accept(0, b"bababa ") && answer.accept(0, &first.text()));
+        assert!(firsts.iter().all(|word| answer.accept(0, &word.text()) == (*word == first)));
+        assert!(!answer.accept_ending(1, Finish::Length));
+
+        reference.advance(first);
+        let second = reference.draws()[3].unwrap().0.text();
+        assert!(!answer.accept(2, &second) && answer.accept(1, &second));
+        assert!(!answer.accept_ending(2, Finish::Stop) && answer.accept_ending(2, Finish::Length));
+        assert!(!answer.accept(2, &second));
+    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Settings {
     pub served: ServedModel,
     /// The model's state before its first token. It stands for the weights.
     pub model_seed: u64,
+    /// Each token is drawn at random from four, so that no answer can be made again.
+    pub is_sampled: bool,
     pub layout: PageLayout,
     pub profile: Profile,
     /// How many times as long as the profile says a pass or a step takes.

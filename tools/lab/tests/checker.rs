@@ -17,6 +17,22 @@ fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+fn plan(conduct: Conduct) -> Plan {
+    let traffic = Traffic::Fixed { input_tokens: 1000, output_tokens: 20 };
+    Plan { due: ms(0), conduct, ..traffic.plans(1, 1.0, Lane::WHOLE).next().unwrap() }
+}
+
+/// The sampled answer to that plan, with the draw for each position.
+fn drawn(draw: impl Fn(usize) -> usize) -> Vec<[u8; 7]> {
+    let mut reference = plan(Conduct::default()).answer();
+    let next = |position| {
+        let (word, _) = reference.draws()[draw(position)].unwrap();
+        reference.advance(word);
+        word.text()
+    };
+    (0..20).map(next).collect()
+}
+
 /// A request for 20 tokens, sent at time zero, and a server that does as each test says.
 struct Stage {
     recorder: Recorder,
@@ -27,12 +43,18 @@ struct Stage {
 
 impl Stage {
     fn new(conduct: Conduct) -> Self {
-        let traffic = Traffic::Fixed { input_tokens: 1000, output_tokens: 20 };
-        let plan = traffic.plans(1, 1.0, Lane::WHOLE).next().unwrap();
-        let plan = Plan { due: ms(0), conduct, ..plan };
+        let plan = plan(conduct);
         let answer = plan.answer().map(|(word, _)| word.text()).collect();
         let mut recorder = Recorder::new(plan.clone(), Some(plan.answer()));
         Self { connection: recorder.open(ms(0), 0), recorder, answer, now: ms(0) }
+    }
+
+    /// The server draws 3 for every token.
+    fn sampled() -> Self {
+        let plan = plan(Conduct::default());
+        let mut recorder = Recorder::sampled(plan.clone(), plan.answer());
+        let (connection, answer) = (recorder.open(ms(0), 0), drawn(|_| 3));
+        Self { connection, recorder, answer, now: ms(0) }
     }
 
     fn plain() -> Self {
@@ -110,6 +132,34 @@ fn a_foreign_token_breaks_p1_even_in_a_stream_that_then_fails() {
     assert_eq!(broken(leak().tokens(6..20).end(SUCCESS)), "P1");
     assert_eq!(broken(leak().end(Outcome::Error(ErrorCode::Integrity))), "P1");
     assert_eq!(broken(Stage::plain().tokens(0..20).text(b"bababa ").end(SUCCESS)), "P1");
+}
+
+#[test]
+fn a_sampled_answer_may_have_any_of_its_own_words_and_no_other() {
+    let mixed = drawn(|position| position % 4).concat();
+    assert_eq!(broken(Stage::sampled().text(&mixed).end(SUCCESS)), "");
+    assert_eq!(broken(Stage::sampled().tokens(0..7).resume().tokens(7..20).end(SUCCESS)), "");
+    assert_eq!(broken(Stage::sampled().tokens(0..5).text(b"bababa ").end(Outcome::Closed)), "P1");
+    assert_eq!(broken(Stage::sampled().tokens(0..7).tokens(6..20).end(SUCCESS)), "P4");
+    assert_ne!(broken(Stage::sampled().tokens(0..7).tokens(8..20).end(SUCCESS)), "");
+    assert_eq!(broken(Stage::sampled().tokens(0..19).end(SUCCESS)), "P4");
+}
+
+#[test]
+fn a_second_text_for_a_sampled_answer_breaks_p4() {
+    let retry = |had| Stage::sampled().tokens(0..had).duplicate(Outcome::Closed);
+    let other = drawn(|position| if position < 6 { 3 } else { 0 }).concat();
+    assert_eq!(broken(retry(7).tokens(0..20).end(SUCCESS)), "");
+    assert_eq!(broken(retry(6).text(&other).end(SUCCESS)), "");
+    assert_eq!(broken(retry(7).text(&other).end(SUCCESS)), "P4");
+}
+
+#[test]
+fn an_unlogged_answer_is_not_good() {
+    let mut stage = Stage::plain();
+    stage.recorder.unlogged(stage.connection);
+    assert_eq!(is_good(&stage.tokens(0..20).end(SUCCESS)), Some(false));
+    assert_eq!(is_good(&Stage::plain().tokens(0..20).end(SUCCESS)), Some(true));
 }
 
 #[test]

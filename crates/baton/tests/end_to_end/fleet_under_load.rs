@@ -70,7 +70,7 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         protocol: Protocol::Http1,
         models: vec![baton_model::NAME.into()],
         keys: traffic.tenants(),
-        check: true,
+        check: baton_lab::client::Check::Exact,
         reconnect: retry,
         skip_broken: false,
         retry_unavailable: retry,

@@ -7,6 +7,7 @@ use baton_policy::decode::{Answer, Place, RoundRobin};
 use baton_transfer::Cache;
 use baton_transport::Memory;
 
+use super::draws::Draws;
 use super::stepped::Stepped;
 use super::stream::{Outcome, Stream};
 use crate::pace::WORK;
@@ -80,11 +81,16 @@ impl Backfill {
         WORK.step(tokens.clone().count(), tokens.sum()) - WORK.step(0, 0)
     }
 
-    pub(super) fn end_step(&mut self, cache: &mut Cache<impl Memory>, stepped: &mut Stepped) {
+    pub(super) fn end_step(
+        &mut self,
+        draws: &mut Draws,
+        cache: &mut Cache<impl Memory>,
+        stepped: &mut Stepped,
+    ) {
         let mut index = 0;
         while let Some(Member { stream, place, .. }) = self.members.get_mut(index) {
             self.tokens -= stream.sequence.tokens();
-            let outcome = place.is_stepping().then(|| stepped.run(stream, cache));
+            let outcome = place.is_stepping().then(|| stepped.run(stream, draws, cache));
             if let Some(outcome @ (Outcome::Finished | Outcome::BadMemory)) = outcome {
                 stepped.left.push((self.members.remove(index).stream, outcome));
             } else {

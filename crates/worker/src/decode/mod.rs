@@ -13,8 +13,10 @@ mod admitted;
 mod arrivals;
 mod backfill;
 mod batch;
+mod draws;
 mod stage;
 mod stepped;
 mod stream;
 
+pub(crate) use draws::Draws;
 pub(crate) use stage::Decode;

@@ -7,6 +7,7 @@ use baton_protocol::{CallerId, Step};
 use baton_transfer::Cache;
 use baton_transport::Memory;
 
+use super::draws::Draws;
 use super::stream::{Outcome, Stream};
 
 /// A frame starts with room for this many, so that it seldom grows.
@@ -36,13 +37,18 @@ impl Stepped {
 
     /// Gives the stream its tokens, and adds them to its gateway's frame.
     #[inline]
-    pub(super) fn run(&mut self, stream: &mut Stream, cache: &mut Cache<impl Memory>) -> Outcome {
+    pub(super) fn run(
+        &mut self,
+        stream: &mut Stream,
+        draws: &mut Draws,
+        cache: &mut Cache<impl Memory>,
+    ) -> Outcome {
         let frame = self.frames.entry(stream.answer.owner.caller).or_insert_with(|| Step {
             runs: Vec::with_capacity(self.runs_expected),
             tokens: Vec::with_capacity(self.runs_expected * self.burst),
             logprobs: None,
         });
-        let outcome = stream.run(self.burst, cache, frame);
+        let outcome = stream.run(self.burst, draws, cache, frame);
         self.starved += usize::from(matches!(outcome, Outcome::Starved));
         outcome
     }

@@ -115,7 +115,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
     args.traffic.check_models(model_shares.len())?;
     let zone_failure = args.fleet.zones.failure(window.start)?;
 
-    let (fleet, zones) = args.fleet.fleet(args.client.api_keys.as_deref(), &model_shares)?;
+    let (fleet, zones) = args.fleet.fleet(&args.client, &model_shares)?;
     let models = args.client.models(fleet.as_ref(), model_shares.len())?;
     let doomed = fleet.as_ref().zip(zones.as_ref()).zip(zone_failure);
     let gateways = match doomed {

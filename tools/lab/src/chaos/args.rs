@@ -82,6 +82,13 @@ pub struct Args {
     #[arg(long)]
     pub(super) http2: bool,
 
+    /// Run the fleet with --sampled. Check that each token is one of its own four, and that retries and
+    /// duplicates have one text.
+    // Shows that answers outlive faults without being made again; it gains no speed. Off, as it is for a
+    // worker. Turn it on to test recovery. See journal/a-fake-model-that-samples.md.
+    #[arg(long)]
+    pub(super) sampled: bool,
+
     /// Judge only correctness, and not speed: for a machine that is small or busy.
     // Keeps a busy machine from failing a run; that gain was not measured. Off, since it judges no
     // promise of time. Turn it on where cores are shared. See journal/chaos-runs.md.

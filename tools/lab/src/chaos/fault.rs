@@ -21,6 +21,7 @@ use super::{
     tamper::{Pool, Tier},
 };
 use crate::{
+    client::Check,
     clock::sleep_until,
     fleet::{
         Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal, Throttle,
@@ -274,6 +275,7 @@ pub struct Subject<'a> {
     /// In each pool.
     pub pages: u32,
     pub host_pages: u32,
+    pub check: Check,
     pub seed: u64,
 }
 
@@ -337,7 +339,7 @@ impl Fault {
             }
             FaultKind::Attack { attack, victim, lasts } => {
                 let began;
-                (began, counts) = attack.launch(fleet, node(victim)?, lasts)?;
+                (began, counts) = attack.launch(fleet, node(victim)?, lasts, subject.check)?;
                 began
             }
         };

@@ -40,7 +40,7 @@ pub use args::Args;
 
 use crate::{
     bench::progress_bar,
-    client::{Failover, Protocol, Target},
+    client::{Check, Failover, Protocol, Target},
     clock::sleep_until,
     fleet::{Fleet, Flips, LinkKind, Relays, Role},
     load::{Load, Running, Tally},
@@ -154,6 +154,7 @@ fn play(
 ) -> Result<Option<History>> {
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
+    arguments.extend(args.sampled.then(|| "--sampled".into()));
     let keys = script.has_api_keys.then(api_keys).transpose()?;
     arguments.extend(args.roles.iter().map(|roles| format!("--roles={roles}")));
     arguments.extend(keys.iter().map(|file| format!("--api-keys={}", file.path().display())));
@@ -189,7 +190,7 @@ fn play(
         protocol: if args.http2 { http2 } else { Protocol::Http1 },
         models: vec![baton_model::NAME.into()],
         keys: PEAK.tenants(),
-        check: true,
+        check: Check::of_fake_model(args.sampled),
         reconnect: script.clients_reconnect,
         skip_broken: script.clients_skip_broken,
         retry_unavailable: zones.is_some(),
@@ -211,6 +212,7 @@ fn play(
         layout: script.layout,
         pages: script.pages,
         host_pages: script.host_pages,
+        check: load.target.check,
         seed,
     };
     let stop = &AtomicBool::new(false);

@@ -72,11 +72,12 @@ pub struct Reclaim {
 pub struct Checker {
     outages: Vec<Outage>,
     pub tokens_checked: u64,
-    /// Streams whose first flaw was a foreign token. `skipped` and `repeated` count likewise.
+    /// Streams whose first flaw was a foreign token. `skipped`, `repeated` and `second_texts` count likewise.
     pub foreign: u64,
     pub integrity_errors: u64,
     pub skipped: u64,
     pub repeated: u64,
+    pub second_texts: u64,
     /// Truncated or malformed streams, refused retries, and duplicates that all gave way.
     pub bad_endings: u64,
     /// Retries and duplicates.
@@ -165,14 +166,18 @@ impl Checker {
     }
 
     fn breaks_order(&mut self, record: &Record) -> bool {
-        let before = self.skipped + self.repeated + self.bad_endings;
+        let before = self.disorders();
         self.further_connections += record.connections.len().saturating_sub(1) as u64;
         for Connection { flaw, outcome, .. } in &record.connections {
             match (flaw, outcome) {
                 (Some(Flaw::Skipped { .. }), _) => self.skipped += 1,
                 (Some(Flaw::Repeated { .. }), _) => self.repeated += 1,
+                (Some(Flaw::SecondText { .. }), _) => self.second_texts += 1,
                 (Some(Flaw::WrongEnding { .. }), _)
-                | (None, Outcome::Malformed | Outcome::Error(ErrorCode::Conflict)) => {
+                | (
+                    None,
+                    Outcome::Malformed | Outcome::Error(ErrorCode::Conflict | ErrorCode::Expired),
+                ) => {
                     self.bad_endings += 1;
                 }
                 _ => {}
@@ -182,7 +187,12 @@ impl Checker {
         if record.fate() != Fate::Complete && record.connections.iter().all(superseded) {
             self.bad_endings += 1;
         }
-        self.skipped + self.repeated + self.bad_endings > before
+        self.disorders() > before
+    }
+
+    /// The streams that break P4.
+    fn disorders(&self) -> u64 {
+        self.skipped + self.repeated + self.second_texts + self.bad_endings
     }
 
     fn is_slow_to_answer(&mut self, record: &Record) -> bool {
@@ -218,6 +228,7 @@ impl Checker {
         self.integrity_errors += other.integrity_errors;
         self.skipped += other.skipped;
         self.repeated += other.repeated;
+        self.second_texts += other.second_texts;
         self.bad_endings += other.bad_endings;
         self.further_connections += other.further_connections;
         self.cancel.merge(&other.cancel);
@@ -230,6 +241,6 @@ impl Checker {
 
     /// Streams that had a wrong token.
     pub fn wrong(&self) -> u64 {
-        self.foreign + self.skipped + self.repeated
+        self.foreign + self.skipped + self.repeated + self.second_texts
     }
 }

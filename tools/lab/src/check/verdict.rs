@@ -49,7 +49,7 @@ impl Checker {
             Promise::P3 => {
                 self.reclaim.is_some_and(|it| it.pages_left > 0 || it.after > RECLAIM_LIMIT)
             }
-            Promise::P4 => self.skipped + self.repeated + self.bad_endings > 0,
+            Promise::P4 => self.disorders() > 0,
             Promise::P5 => self.busy.is_late_at_p99() || self.first_token.is_late_at_p99(),
         }
     }
@@ -79,8 +79,12 @@ impl Checker {
                 None => "the pools were not watched".to_owned(),
             },
             Promise::P4 => format!(
-                "{} gaps, {} duplicates, {} bad endings; {} retried or duplicate connections",
-                self.skipped, self.repeated, self.bad_endings, self.further_connections
+                "{} gaps, {} duplicates, {} second texts, {} bad endings; {} retried or duplicate connections",
+                self.skipped,
+                self.repeated,
+                self.second_texts,
+                self.bad_endings,
+                self.further_connections
             ),
             Promise::P5 => format!("busy: {}; first token: {}", self.busy, self.first_token),
         }

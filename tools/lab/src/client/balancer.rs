@@ -123,7 +123,8 @@ impl Gateway {
         loop {
             let check =
                 self.connections.send(Method::GET, "/health", HeaderMap::new(), Bytes::new());
-            let is_up = matches!(timeout(HEALTH_TIMEOUT, check).await, Ok(Ok((StatusCode::OK, _))));
+            let reply = timeout(HEALTH_TIMEOUT, check).await;
+            let is_up = matches!(reply, Ok(Ok((head, _))) if head.status == StatusCode::OK);
             if !is_up {
                 self.connections.forget_all();
             }

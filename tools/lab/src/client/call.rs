@@ -160,13 +160,16 @@ impl Call<'_> {
         let connections = &self.client.gateways.get(gateway).connections;
         // Boxed so that an open stream does not go on paying for the memory that connecting took.
         let response = connections.send(Method::POST, CHAT, headers, body);
-        let (status, mut body) = match Box::pin(response).await {
+        let (head, mut body) = match Box::pin(response).await {
             Ok(response) => response,
             Err(error) => return self.client.broken(error),
         };
-        let outcome = match status {
+        if head.is_unlogged {
+            reader.borrow_mut().note_unlogged();
+        }
+        let outcome = match head.status {
             StatusCode::OK => self.read(&mut body, reader).await,
-            _ => refusal(status, &body.whole().await),
+            _ => refusal(head.status, &body.whole().await),
         };
         if matches!(outcome, Outcome::Finished(_) | Outcome::Error(_)) {
             connections.give_back(body);
@@ -200,7 +203,7 @@ impl Call<'_> {
             down = called.until_down() => down,
         };
         cancel.answered = self.client.now();
-        cancel.status = result.as_ref().ok().map(|(status, _)| status.as_u16());
+        cancel.status = result.as_ref().ok().map(|(head, _)| head.status.as_u16());
         self.recorder.borrow_mut().cancel(cancel);
         match result {
             Ok((_, mut body)) => {

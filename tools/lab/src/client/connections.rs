@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use baton_admin::Endpoint;
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
+use http::{HeaderMap, HeaderValue, Method, Request, header};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
@@ -18,6 +18,7 @@ use tokio::{net::TcpStream, sync::OnceCell, task::spawn_local, time::Instant};
 use super::{
     http2,
     reader::{Reader, Stop},
+    response_head::ResponseHead,
 };
 
 const SMALL_BODY_BYTES_MAX: usize = 1 << 20;
@@ -62,7 +63,7 @@ impl Connections {
         path: &str,
         mut headers: HeaderMap,
         body: Bytes,
-    ) -> Result<(StatusCode, Body)> {
+    ) -> Result<(ResponseHead, Body)> {
         let (host, path) = (&self.endpoint.host, format!("{}{path}", self.endpoint.root));
         match self.protocol {
             Protocol::Http1 => {
@@ -81,8 +82,8 @@ impl Connections {
                     self.connect().await.map(|it| http2::Connection::start(it, compresses_headers))
                 };
                 let connection = shared.get_or_try_init(connect).await?;
-                let (status, response) = connection.send(&head, &body).await?;
-                Ok((status, Body::Http2 { response, _connection: shared }))
+                let (head, response) = connection.send(&head, &body).await?;
+                Ok((head, Body::Http2 { response, _connection: shared }))
             }
         }
     }
@@ -99,9 +100,14 @@ impl Connections {
         _ = (self.idle.take(), self.shared.take(), self.cursor.take());
     }
 
-    async fn send_alone(&self, mut request: Request<Full<Bytes>>) -> Result<(StatusCode, Body)> {
+    async fn send_alone(&self, mut request: Request<Full<Bytes>>) -> Result<(ResponseHead, Body)> {
         let split = |response: http::Response<Incoming>, sender| {
-            Ok((response.status(), Body::Http1(response.into_body(), sender)))
+            let headers = response.headers().iter();
+            let headers = headers.map(|(name, value)| (name.as_ref(), value.as_bytes()));
+            Ok((
+                ResponseHead::new(response.status(), headers),
+                Body::Http1(response.into_body(), sender),
+            ))
         };
         let take_idle = || self.idle.borrow_mut().pop();
         while let Some(mut sender) = take_idle() {

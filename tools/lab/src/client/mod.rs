@@ -7,11 +7,14 @@ pub mod control;
 mod events;
 pub(crate) mod http2;
 mod reader;
+mod response_head;
 mod zone_health;
 
 use std::{cell::RefCell, collections::BTreeMap, net::IpAddr, rc::Rc, time::Duration};
 
 use baton_model::Reference;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub use balancer::Failover;
@@ -40,8 +43,7 @@ pub struct Target {
     pub models: Vec<String>,
     /// Each tenant's API key.
     pub keys: Vec<String>,
-    /// Compare every token with the fake model's.
-    pub check: bool,
+    pub check: Check,
     /// Resume at another gateway when a connection breaks.
     pub reconnect: bool,
     /// And never at the one where it broke, as behind a proxy. Otherwise all take turns.
@@ -51,6 +53,23 @@ pub struct Target {
     pub failover: Failover,
     /// Where each machine that has gateways also runs a [`control`].
     pub control_port: Option<u16>,
+}
+
+/// What every token is compared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Check {
+    /// The fake model's one answer.
+    Exact,
+    /// The four words that it can draw with `--sampled`, and what earlier connections had.
+    Sampled,
+    /// Nothing: tokens are only counted.
+    None,
+}
+
+impl Check {
+    pub fn of_fake_model(is_sampled: bool) -> Self {
+        if is_sampled { Self::Sampled } else { Self::Exact }
+    }
 }
 
 impl Target {
@@ -90,22 +109,15 @@ impl Client {
 
     /// Sends the request now, and follows it to its end or until `give_up`.
     pub async fn call(&self, plan: Plan, give_up: Duration) -> Record {
-        let (body, answer) = {
-            let tokens = plan.tokens();
-            let answer =
-                || Reference::seeded(plan.model, &tokens, plan.max_tokens, plan.ignore_eos);
-            (
-                plan.body(&self.target.models[plan.model as usize], &tokens).into(),
-                self.target.check.then(answer),
-            )
-        };
+        let (id, tenant, class, conduct) = (plan.id, plan.tenant, plan.class, plan.conduct);
+        let (body, recorder) = self.prepare(plan);
         let call = Call {
             client: self,
-            request_id: format!("{:x}-{:x}", self.name, plan.id.0),
-            key: &self.target.keys[plan.tenant.0 as usize % self.target.keys.len()],
-            class: plan.class,
-            conduct: plan.conduct,
-            recorder: Rc::new(Recorder::new(plan, answer).into()),
+            request_id: format!("{:x}-{:x}", self.name, id.0),
+            key: &self.target.keys[tenant.0 as usize % self.target.keys.len()],
+            class,
+            conduct,
+            recorder: recorder,
         };
         let work = async {
             if call.conduct.leaves_alone() {
@@ -117,6 +129,20 @@ impl Client {
         let _ = tokio::time::timeout_at(self.start + give_up, work).await;
         let recorder = Rc::into_inner(call.recorder).expect("its readers have been dropped");
         recorder.into_inner().finish(self.now())
+    }
+
+    /// The request's body, and what checks its answer.
+    fn prepare(&self, plan: Plan) -> (Bytes, Rc<RefCell<Recorder>>) {
+        let tokens = plan.tokens();
+        let body = plan.body(&self.target.models[plan.model as usize], &tokens);
+        let Plan { model, max_tokens, ignore_eos, .. } = plan;
+        let answer = || Reference::seeded(model, &tokens, max_tokens, ignore_eos);
+        let recorder = match self.target.check {
+            Check::Exact => Recorder::new(plan, Some(answer())),
+            Check::Sampled => Recorder::sampled(plan, answer()),
+            Check::None => Recorder::new(plan, None),
+        };
+        (body.into(), Rc::new(recorder.into()))
     }
 
     fn broken(&self, error: anyhow::Error) -> Outcome {

@@ -56,6 +56,10 @@ impl Reader {
         ControlFlow::Continue(())
     }
 
+    pub fn note_unlogged(&mut self) {
+        self.answer.recorder.borrow_mut().unlogged(self.answer.id);
+    }
+
     /// What `[DONE]` or an error event said, if one has come.
     pub fn ending(&self) -> Option<Outcome> {
         self.answer.ending

@@ -54,6 +54,9 @@ pub struct Connection {
     pub first_token: Option<Duration>,
     pub last_token: Duration,
     pub longest_gap: Gap,
+    /// The response said that its answer is not in the ID table.
+    #[serde(default)]
+    pub is_unlogged: bool,
     /// The first thing wrong with the answer.
     pub flaw: Option<Flaw>,
     pub ended: Duration,
@@ -103,6 +106,7 @@ pub enum ErrorCode {
     InvalidApiKey,
     ModelNotFound,
     Conflict,
+    Expired,
     Superseded,
     TooLarge,
     Busy,
@@ -122,6 +126,8 @@ pub enum Flaw {
     Skipped { position: u32 },
     /// A token from earlier in the answer.
     Repeated { position: u32 },
+    /// Another token than an earlier connection had at that place, of a sampled answer.
+    SecondText { position: u32 },
     /// A success before the answer's end, or with the wrong reason.
     WrongEnding { position: u32 },
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Finish, Reference, Word};
+use baton_model::{Finish, Reference, SampledAnswer, Word};
 use smallvec::SmallVec;
 
 use super::{Cancel, Connection, Flaw, Gap, Outcome, Record};
@@ -32,6 +32,8 @@ pub struct Recorder {
     record: Record,
     /// The answer, until the first connection takes it.
     answer: Option<Reference>,
+    /// In its place if the model samples. All connections share it, since they must have one text.
+    sampled: Option<Box<SampledAnswer>>,
     /// They join the record at the end. Until then the first is inline, which saves cache misses.
     connections: SmallVec<[(Connection, Expected); 1]>,
 }
@@ -39,7 +41,7 @@ pub struct Recorder {
 /// What one connection should get next.
 #[derive(Clone)]
 struct Expected {
-    /// None if tokens are only counted.
+    /// None if the answer is sampled, or its tokens are only counted.
     rest: Option<Rest>,
     /// Why the answer ends with the last right token, if it does.
     finish: Option<Finish>,
@@ -92,12 +94,21 @@ impl Recorder {
             cancel: None,
             hung_up: false,
         };
-        Self { plan, record, answer, connections: SmallVec::new() }
+        Self { plan, record, answer, sampled: None, connections: SmallVec::new() }
+    }
+
+    /// For a model that runs with `--sampled`. `answer` is [`Plan::answer`].
+    pub fn sampled(plan: Plan, answer: Reference) -> Self {
+        let mut recorder = Self::new(plan, None);
+        recorder.record.checked = true;
+        recorder.sampled = Some(Box::new(SampledAnswer::new(answer)));
+        recorder
     }
 
     /// A connection that asks for the answer from its first token.
     pub fn open(&mut self, now: Duration, gateway: usize) -> ConnectionId {
-        let rest = self.answer.take().or_else(|| self.record.checked.then(|| self.plan.answer()));
+        let is_known = self.record.checked && self.sampled.is_none();
+        let rest = self.answer.take().or_else(|| is_known.then(|| self.plan.answer()));
         self.add(
             now,
             gateway,
@@ -126,12 +137,16 @@ impl Recorder {
         self.connections[id.0].0.catching_up_since = Some(now);
     }
 
+    pub fn unlogged(&mut self, id: ConnectionId) {
+        self.connections[id.0].0.is_unlogged = true;
+    }
+
     /// One event's content, which is not empty: whole words, each with its space.
     pub fn text(&mut self, id: ConnectionId, now: Duration, text: &[u8]) -> Arrival {
         let (connection, expected) = &mut self.connections[id.0];
         let position = connection.position();
-        let tokens = match &mut expected.rest {
-            Some(rest) => {
+        let tokens = match (&mut expected.rest, &mut self.sampled) {
+            (Some(rest), _) => {
                 for (word, position) in text.chunks(WORD_BYTES).zip(position..) {
                     match rest.next() {
                         Some((right, finish)) if right.text() == word => expected.finish = finish,
@@ -141,7 +156,17 @@ impl Recorder {
                 }
                 text.len().div_ceil(WORD_BYTES)
             }
-            None => text.split(|&byte| byte == b' ').filter(|word| !word.is_empty()).count().max(1),
+            (None, Some(answer)) => {
+                for (word, position) in text.chunks(WORD_BYTES).zip(position..) {
+                    if connection.flaw.is_none() && !answer.accept(position as usize, word) {
+                        connection.flaw = Some(diagnose_sampled(answer, position, word));
+                    }
+                }
+                text.len().div_ceil(WORD_BYTES)
+            }
+            (None, None) => {
+                text.split(|&byte| byte == b' ').filter(|word| !word.is_empty()).count().max(1)
+            }
         } as u32;
 
         let gap = expected.last_token.replace(now).map(|last| now - last);
@@ -161,11 +186,13 @@ impl Recorder {
     pub fn end(&mut self, id: ConnectionId, now: Duration, outcome: Outcome) {
         let (connection, expected) = &mut self.connections[id.0];
         (connection.ended, connection.outcome) = (now, outcome);
-        if let Outcome::Finished(finish) = outcome
-            && self.record.checked
-            && expected.finish != Some(finish)
-        {
-            let position = connection.position();
+        let Outcome::Finished(finish) = outcome else { return };
+        let position = connection.position();
+        let is_right = match &mut self.sampled {
+            Some(answer) => answer.accept_ending(position as usize, finish),
+            None => !self.record.checked || expected.finish == Some(finish),
+        };
+        if !is_right {
             connection.flaw.get_or_insert(Flaw::WrongEnding { position });
         }
     }
@@ -195,10 +222,22 @@ impl Recorder {
 /// It is a violation either way.
 #[cold]
 fn diagnose(plan: &Plan, position: u32, word: &[u8]) -> Flaw {
-    let places = plan.answer().zip(0_u32..).filter(|((right, _), _)| right.text() == word);
-    match places.map(|(_, place)| place).min_by_key(|place| place.abs_diff(position)) {
-        None => Flaw::Foreign { position },
-        Some(place) if place > position => Flaw::Skipped { position },
-        Some(_) => Flaw::Repeated { position },
-    }
+    misplaced(plan.answer().map(|(word, _)| word), position, word)
+        .unwrap_or(Flaw::Foreign { position })
+}
+
+/// A token that is skipped before any connection has had it cannot be told from a foreign one.
+#[cold]
+fn diagnose_sampled(answer: &SampledAnswer, position: u32, word: &[u8]) -> Flaw {
+    let has_come = (position as usize) < answer.words().len();
+    let otherwise =
+        if has_come { Flaw::SecondText { position } } else { Flaw::Foreign { position } };
+    misplaced(answer.words().iter().copied(), position, word).unwrap_or(otherwise)
+}
+
+/// The flaw, if `word` has another place in the answer.
+fn misplaced(answer: impl Iterator<Item = Word>, position: u32, word: &[u8]) -> Option<Flaw> {
+    let places = answer.zip(0_u32..).filter(|(right, _)| right.text() == word);
+    let place = places.map(|(_, place)| place).min_by_key(|place| place.abs_diff(position))?;
+    Some(if place > position { Flaw::Skipped { position } } else { Flaw::Repeated { position } })
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{
     check::Outage,
-    client::{Endpoint, Failover, Protocol, Target},
+    client::{Check, Endpoint, Failover, Protocol, Target},
     fleet::{Fleet, Role},
     plot::period,
     traffic::model_name,
@@ -77,6 +77,13 @@ pub struct ClientArgs {
     #[arg(long, value_name = "NAME")]
     model: Vec<String>,
 
+    /// The fleet runs with --sampled, as one that is started here then does. Check that each token is
+    /// one of its own four, and that retries and duplicates have one text.
+    // Shows that answers outlive faults without being made again; it gains no speed. Off, as it is for a
+    // worker. Turn it on to test recovery. See journal/a-fake-model-that-samples.md.
+    #[arg(long)]
+    pub sampled: bool,
+
     /// Count tokens without comparing them with the fake model's.
     // Lets the load go to any server; the CPU that it saves was not measured. Off, since one wrong
     // token must void a run. Turn it on only for another model. See journal/the-load-generator.md.
@@ -136,7 +143,7 @@ impl ClientArgs {
             protocol: if self.http2 { http2 } else { Protocol::Http1 },
             models,
             keys,
-            check: !self.no_check,
+            check: if self.no_check { Check::None } else { Check::of_fake_model(self.sampled) },
             reconnect: self.reconnect || has_zones || retries_busy,
             skip_broken: has_zones,
             retry_unavailable: self.retry_unavailable || has_zones,

@@ -1,13 +1,11 @@
 //! Where requests go, and which processes are measured.
 
-use std::{
-    env, fs,
-    path::{Path, PathBuf},
-};
+use std::{env, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use baton_model::{ContextLength, PageLayout, Profile};
 
+use super::clients::ClientArgs;
 use crate::{
     client::Endpoint,
     fleet::{Fleet, Role},
@@ -87,7 +85,7 @@ impl FleetArgs {
     /// Attaches to a fleet or starts one. None if there is only a --url.
     pub fn fleet(
         &self,
-        api_keys: Option<&Path>,
+        clients: &ClientArgs,
         model_shares: &[f64],
     ) -> Result<(Option<Fleet>, Option<Zones>)> {
         ensure!(
@@ -121,7 +119,9 @@ impl FleetArgs {
         arguments.extend(self.host_pages.map(|pages| format!("--host-pages={pages}")));
         arguments.extend(self.max_model_len.map(|it| format!("--max-model-len={it}")));
         arguments.extend(self.up_arg.iter().cloned());
-        arguments.extend(api_keys.map(|path| format!("--api-keys={}", path.display())));
+        arguments.extend(clients.sampled.then(|| "--sampled".into()));
+        arguments
+            .extend(clients.api_keys.iter().map(|path| format!("--api-keys={}", path.display())));
         let program = self.baton.clone().map_or_else(env::current_exe, Ok)?;
         if self.zones.zones == 1 {
             return Ok((Some(Fleet::start(&program, arguments)?), None));

@@ -24,6 +24,7 @@ use tokio::task::{LocalSet, spawn_local};
 pub use self::hoard::accomplices;
 use super::{Counts, names::Attack};
 use crate::{
+    client::Check,
     client::Endpoint,
     fleet::{Fleet, Node, signal},
     load::allow_all_open_files,
@@ -46,18 +47,26 @@ struct Order {
     attack: Attack,
     url: String,
     lasts: Duration,
+    check: Check,
 }
 
 /// What the tasks of one attacker share.
 struct Attacker {
     endpoint: Endpoint,
+    check: Check,
     until: tokio::time::Instant,
     counts: RefCell<Counts>,
 }
 
 impl Attack {
     /// Returns when it is over, with when it began and what the attackers counted.
-    pub fn launch(self, fleet: &Fleet, victim: Node, lasts: Duration) -> Result<(Instant, Counts)> {
+    pub fn launch(
+        self,
+        fleet: &Fleet,
+        victim: Node,
+        lasts: Duration,
+        check: Check,
+    ) -> Result<(Instant, Counts)> {
         let gateway = fleet.node("gateway-0")?;
         let (url, processes) = match self {
             Self::AdminFlood => (victim.admin, 1),
@@ -65,7 +74,7 @@ impl Attack {
             _ => (victim.url.context("a gateway has a URL")?, 1),
         };
         let mut command = Command::new(env::current_exe()?);
-        let order = serde_json::to_string(&Order { attack: self, url, lasts })?;
+        let order = serde_json::to_string(&Order { attack: self, url, lasts, check })?;
         command.args(["chaos", "--attacker", &order]).stdout(Stdio::piped());
         let mut children: Vec<_> =
             (0..processes).map(|_| command.spawn()).collect::<Result<_, _>>()?;
@@ -101,9 +110,10 @@ impl Attack {
 pub fn run(order: &str) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     allow_all_open_files();
-    let Order { attack, url, lasts } = serde_json::from_str(order)?;
+    let Order { attack, url, lasts, check } = serde_json::from_str(order)?;
     let until = (Instant::now() + lasts).into();
-    let attacker = Rc::new(Attacker { endpoint: url.parse()?, until, counts: RefCell::default() });
+    let attacker =
+        Rc::new(Attacker { endpoint: url.parse()?, check, until, counts: RefCell::default() });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, attacker.attack(attack))?;
     println!("{}", serde_json::to_string(&attacker.counts)?);

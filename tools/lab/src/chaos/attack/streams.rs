@@ -75,7 +75,7 @@ impl Attacker {
             protocol: Protocol::Http2 { streams_per_connection: 100, compresses_headers: false },
             models: vec![baton_model::NAME.into()],
             keys: vec![ATTACKER.into()],
-            check: true,
+            check: self.check,
             reconnect: false,
             skip_broken: false,
             retry_unavailable: false,

@@ -11,7 +11,6 @@ use std::{cell::RefCell, convert::Infallible, future::poll_fn, rc::Rc, task::Pol
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use http::StatusCode;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpStream, tcp},
@@ -21,6 +20,7 @@ use tokio::{
 };
 
 use super::reader::{Reader, Stop};
+use super::response_head::ResponseHead;
 use frame::Frame;
 pub use head::{Head, header_block};
 use session::{Session, Stream};
@@ -72,7 +72,7 @@ impl Connection {
         self: &Rc<Self>,
         head: &Head<'_>,
         mut body: &[u8],
-    ) -> Result<(StatusCode, Response)> {
+    ) -> Result<(ResponseHead, Response)> {
         let id = loop {
             match self.with(|session| session.open(head, !body.is_empty()))? {
                 Some(id) => break id,
@@ -85,12 +85,12 @@ impl Connection {
             self.has_room.notified().await;
             self.with(|session| session.send(id, &mut body));
         }
-        let status = response.until(|stream| match (stream.status, &stream.end) {
-            (Some(status), _) => Some(Ok(status)),
+        let head = response.until(|stream| match (stream.head, &stream.end) {
+            (Some(head), _) => Some(Ok(head)),
             (None, Some(Err(error))) => Some(Err(anyhow!("{error}"))),
             (None, end) => end.as_ref().map(|_| Err(anyhow!("a response has no status"))),
         });
-        Ok((status.await?, response))
+        Ok((head.await?, response))
     }
 
     /// Wakes whoever the change concerns.

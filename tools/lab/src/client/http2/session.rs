@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::Head;
 use super::frame::*;
 use crate::client::reader::{Reader, Stop};
+use crate::client::response_head::ResponseHead;
 
 /// Small enough that a stalled reader pushes back, as it would over HTTP/1.1.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
@@ -41,7 +42,7 @@ pub struct Session {
 
 #[derive(Default)]
 pub struct Stream {
-    pub status: Option<StatusCode>,
+    pub head: Option<ResponseHead>,
     /// While it is lent, data goes straight to it and wakes nobody.
     pub reader: Option<Rc<RefCell<Reader>>>,
     /// Why the reader was given back.
@@ -105,7 +106,7 @@ impl Session {
     /// has answered, as it may refuse a request without reading it.
     pub fn send(&mut self, id: u32, body: &mut &[u8]) {
         let stream = self.streams.get_mut(&id).expect("only its handle forgets a stream");
-        if stream.status.is_some() || stream.end.is_some() {
+        if stream.head.is_some() || stream.end.is_some() {
             *body = &[];
         }
         while !body.is_empty() && stream.send_window > 0 && self.send_window > 0 {
@@ -186,7 +187,7 @@ impl Session {
         }
         // Tokens go on arriving for a moment after a hang-up, which is not the server's fault.
         let Some(stream) = self.streams.get_mut(&frame.stream) else { return Ok(()) };
-        ensure!(stream.status.is_some() && stream.end.is_none(), "data outside a response");
+        ensure!(stream.head.is_some() && stream.end.is_none(), "data outside a response");
         stream.owed_bytes += frame.payload.len() as u32;
         ensure!(stream.owed_bytes <= STREAM_WINDOW_BYTES, "more data than the window allows");
         stream.deliver(frame.stream, frame.content()?, now, &mut self.outbox);
@@ -205,10 +206,11 @@ impl Session {
         let ((id, flags, block), mut fields) = (&mut headers, Vec::new());
         self.decoder.decode(block, &mut fields).map_err(|error| anyhow!("HPACK: {error}"))?;
         let Some(stream) = self.streams.get_mut(id) else { return Ok(()) };
-        if stream.status.is_none() {
+        if stream.head.is_none() {
             let status = fields.first().filter(|(name, ..)| name == b":status");
             let status = StatusCode::from_bytes(&status.context("a response has no status")?.1)?;
-            stream.status = Some(status).filter(|status| !status.is_informational());
+            let headers = fields.iter().map(|(name, value, _)| (&name[..], &value[..]));
+            stream.head = (!status.is_informational()).then(|| ResponseHead::new(status, headers));
             stream.wake();
         }
         if *flags & END_STREAM != 0 {
