@@ -3,19 +3,25 @@
 //! ```text
 //! gateway ── Hello(lease) ─▶ every replica ── Standing: its table, and whether it leads
 //! gateway ── Acquire ─▶ leader ── log ─▶ Acquired
-//! gateway ── Batch(Open, SetOwner, Close, …) ─▶ leader ── log ─▶ Applied(an outcome for each)
+//! gateway ── Batch(Open, Append, Close, …) ─▶ leader ── log ─▶ Applied(an outcome for each)
+//! gateway ── Read ─▶ any replica ── Read(pieces of answers)
 //! ```
+//!
+//! A [`Proposal`] is written to the replicas' disks as it is, and so are [`Outcome`]s. Every later
+//! release must read them.
 
+mod answers;
 mod names;
 
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-pub use self::names::{
-    FirstStream, Id, LeaseId, Lessee, MadeUp, OtherStream, OtherStreams, Owner, StreamId, TableId,
-    TableTime, Version,
+pub use self::answers::{
+    AnswerNumber, Append, Appends, Beginning, Extras, Hint, Piece, Read, Rejection, Summary,
+    Unbilled,
 };
+pub use self::names::{Id, LeaseId, Lessee, Shard, Slot, StreamId, TableId, TableTime};
 use crate::{BodyDigest, Forecast, RequestKey, Tenant};
 
 /// To a replica.
@@ -28,9 +34,9 @@ pub enum Call {
     /// another table drops it. The caller sends it again until it is answered, which does no harm.
     #[n(1)]
     Propose(#[n(0)] TableId, #[n(1)] Proposal),
-    /// Passes a cancel to the holders that this replica knows, or else to all, with or without a leader.
+    /// Passes a cancel that was made at that time to the holders that this replica knows, or else to
+    /// all gateways. It needs neither a leader nor a disk.
     #[n(2)]
-    /// It says when the cancel was made.
     PassOnCancel(#[n(0)] Id, #[n(1)] Option<TableTime>),
     /// Asks which of these IDs are cancelled. Each has the caller's own number.
     #[n(3)]
@@ -52,23 +58,20 @@ pub enum Call {
         #[n(4)]
         made_at: Option<TableTime>,
     },
+    /// Reads answers from this replica's copy of that table. Those that it lacks get no reply.
+    #[n(6)]
+    Read(#[n(0)] TableId, #[n(1)] Vec<Read>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Proposal {
-    /// Begins a lease, unless it has begun. It does not count until it is renewed.
+    /// Begins a lease, unless it has begun. The gateway serves nothing until it has renewed it.
     #[n(0)]
     Acquire {
         #[n(0)]
         lease: LeaseId,
         #[n(1)]
         lessee: Lessee,
-        /// How many tables the gateway has joined before. The reply repeats it.
-        #[n(2)]
-        tables_joined: u32,
-        /// By the gateway's clock. The reply repeats this too.
-        #[n(3)]
-        asked_at: Option<Duration>,
     },
     #[n(1)]
     Batch(#[n(0)] Batch),
@@ -77,7 +80,7 @@ pub enum Proposal {
     Order(#[n(0)] u64, #[n(1)] Order),
 }
 
-/// Some of a lease's commands. They are numbered from 0 in each table, and applied once, in order.
+/// Some of a lease's commands. They are numbered from 0 in each shard, and applied once, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Batch {
     #[n(0)]
@@ -96,115 +99,79 @@ pub struct Batch {
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Command {
-    /// Makes the lease a holder of the ID, and reads its owner. An upload has no body yet. A resume may
-    /// know the stream of an ID that its maker could not report. The last field says that it has waited for so
-    /// long that its request has been refused, so that it takes the ID from no answer.
     #[n(0)]
-    Open(#[n(0)] Id, #[n(1)] Option<BodyDigest>, #[n(2)] Option<FirstStream>, #[n(3)] Option<bool>),
-    /// Replaces the owner, if that is still the expected one.
+    Open(#[n(0)] Open),
     #[n(1)]
-    SetOwner {
-        #[n(0)]
-        key: RequestKey,
-        #[n(1)]
-        expected: Option<Version>,
-        #[n(2)]
-        owner: Owner,
-    },
-    /// Removes the holder. If its request was admitted, the ID stays known for a minute.
+    Append(#[n(0)] Appends),
+    /// Ends a hold. If its request was admitted, the ID stays known for a minute. If not, an answer
+    /// that no other hold has had is forgotten.
     #[n(2)]
     Close {
         #[n(0)]
-        key: RequestKey,
+        slot: Slot,
         #[n(1)]
         was_admitted: bool,
-        /// How much of that minute has passed, if the table was out of reach.
+    },
+    /// Cancels an ID, with all its choices, for a minute. From the maker of an unlogged ID, it also
+    /// says that its stream has ended.
+    #[n(3)]
+    Cancel {
+        #[n(0)]
+        id: Id,
+        /// Its number, if a client waits for its 200. Once no stream is left, the ID then stays barred
+        /// until a renewal names that number, or for a minute after the lease ends.
+        #[n(1)]
+        number: Option<u64>,
+        /// How much of its minute has passed on its way to the log.
         #[n(2)]
         late_by: Option<Duration>,
     },
-    /// If it has a number, and no stream is left, the ID also stays barred until a renewal names that
-    /// number, or for a minute after the lease ends. The last field is as a close's `late_by`.
-    #[n(3)]
-    Cancel(#[n(0)] Id, #[n(1)] Option<u64>, #[n(2)] Option<Duration>),
-    /// Tells the table of an ID that it has not seen: one that the lease made up, or one of a lost table's.
+    /// Says that a client has been sent so many tokens of the answer with that name. It needs no hold.
     #[n(4)]
-    Report(#[n(0)] Box<Report>),
-    /// Says that the table has all that there is to know of the lease's made-up ID with this number.
+    Delivered {
+        #[n(0)]
+        key: RequestKey,
+        #[n(1)]
+        name: StreamId,
+        #[n(2)]
+        tokens: u32,
+    },
+    /// Extends the lease. It names the cancels whose 200s have been written, or never will be.
     #[n(5)]
-    Announce(#[n(0)] u64),
-    /// Extends the lease, and announces every made-up ID below that number. It names the cancels
-    /// whose answers have been written, or never will be. Then the sampled answers that its clients may still want,
-    /// and the gateways that it has lately seen with another table.
-    #[n(6)]
-    Renew(
-        #[n(0)] u64,
-        #[n(1)] Option<Vec<u64>>,
-        #[n(2)] Option<Vec<RequestKey>>,
-        #[n(3)] Option<Vec<Stranded>>,
-    ),
+    Renew(#[n(0)] Vec<u64>),
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
-    #[n(7)]
+    #[n(6)]
     Release(#[n(0)] LeaseId),
 }
 
-/// What one gateway knows of an ID.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Report {
+/// Makes the lease a holder of an ID, or adds a body to its hold, or reads the summary again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Open {
     #[n(0)]
-    pub id: Id,
+    pub slot: Slot,
     #[n(1)]
-    pub body: Option<BodyDigest>,
+    pub id: Id,
+    /// An upload has none yet.
     #[n(2)]
-    pub owner: Option<Owner>,
+    pub body: Option<BodyDigest>,
+    /// The room that a new answer may need: its most tokens, times their [weight](crate::Sampling::token_weight).
     #[n(3)]
-    pub is_cancelled: bool,
-    /// For how much longer it is to be known. None while the gateway holds it.
+    pub tokens_max: u32,
+    /// The gateway has made the ID up for this very request, so no earlier table can know it.
     #[n(4)]
-    pub lasts: Option<Duration>,
-    /// The gateway made it up and has never announced it, so no other can have opened it.
-    #[n(5)]
     pub is_new: bool,
-    /// Its owner still had its stream after this table was founded, so no lost table had a later one.
-    #[n(6)]
-    pub is_vouched: Option<bool>,
-    /// The gateway is leaving, so the table is only to pass this on to another.
-    #[n(7)]
-    pub needs_heir: Option<bool>,
-}
-
-impl Report {
-    /// Whether it is of an answer that may be kept past its minute.
-    pub fn is_sampled(&self) -> bool {
-        !self.is_cancelled && self.owner.as_ref().is_some_and(|it| it.is_sampled == Some(true))
-    }
-
-    /// Of a hold that knows nothing more.
-    pub fn of(id: Id) -> Self {
-        let (body, owner, lasts) = (None, None, None);
-        Self {
-            id,
-            body,
-            owner,
-            is_cancelled: false,
-            lasts,
-            is_new: false,
-            is_vouched: None,
-            needs_heir: None,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Outcome {
-    /// For a cancel, it means that no stream of the ID is left anywhere.
+    /// To a cancel: no stream of the ID is left anywhere. To an upload's open: it holds the ID.
     #[n(0)]
     Done,
-    /// The ID's owner, to an open, and to a swap that has lost.
+    /// To an open with a body.
     #[n(1)]
-    Owner(#[n(0)] Option<Owner>),
-    /// The ID still has a holder that must close it, or a maker that must announce it. They have
-    /// been told, so the gateway should ask again soon. To the open of a client's own ID, it means that
-    /// another body holds it, whose request may have been refused.
+    Opened(#[n(0)] Box<Summary>),
+    /// To a cancel: a holder has been told, and has yet to close. To an open: another body holds the ID,
+    /// and its request may have been refused. Either way, the gateway should ask again soon.
     #[n(2)]
     Waiting,
     #[n(3)]
@@ -212,7 +179,7 @@ pub enum Outcome {
     /// The ID is known with another body. The lease holds it all the same, as an upload would.
     #[n(4)]
     Conflict,
-    /// The tenant has no room for another ID, or another cancel.
+    /// The tenant has no room for another answer, or another cancel.
     #[n(5)]
     Full,
     /// The table is new. A cancel has been recorded all the same, and has no holder left here.
@@ -220,6 +187,12 @@ pub enum Outcome {
     Restricted,
     #[n(7)]
     Renewed(#[n(0)] Box<Renewal>),
+    /// This ID and body had an answer that is no longer kept, or the ID is unlogged.
+    #[n(8)]
+    Expired,
+    /// The appends that were rejected, by their places in the command. All others are committed.
+    #[n(9)]
+    Appended(#[n(0)] Vec<(u32, Rejection)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -234,40 +207,13 @@ pub struct Renewal {
     pub cancelled: Vec<RequestKey>,
     #[n(3)]
     pub restrictions: Restrictions,
-    /// Table time. None under rules by which that may stand still.
-    #[n(8)]
-    pub time: Option<Duration>,
-    /// For how long sampled answers have been kept past their minute, and for how much longer they will be.
-    #[n(9)]
-    pub grace: Option<(Duration, Duration)>,
-    /// The leases that have been renewed in the last minute.
-    #[n(10)]
-    pub gateways: Option<Vec<(LeaseId, Lessee)>>,
-    /// All that any gateway has told the table of.
-    #[n(11)]
-    pub stranded: Option<Vec<Stranded>>,
-}
-
-/// A gateway that has another table, and has restored nothing to this one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Stranded {
-    #[n(0)]
-    pub gateway: LeaseId,
-    #[n(1)]
-    pub table: TableId,
-    /// For how much longer its IDs may be known, if it has exited since it was seen.
-    #[n(2)]
-    pub lasts: Duration,
-}
-
-/// What one gateway tells another of its table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Sighting {
-    #[n(0)]
-    pub table: TableId,
-    /// That table has committed a renewal within this time.
-    #[n(1)]
-    pub renewed_ago: Duration,
+    /// Table time.
+    #[n(4)]
+    pub time: Duration,
+    /// Usage lines for this gateway to write. If its lease ends before it has acknowledged them, they
+    /// go to another.
+    #[n(5)]
+    pub unbilled: Vec<Unbilled>,
 }
 
 /// For how much longer a new table is restricted. Zero once a restriction is over.
@@ -282,8 +228,7 @@ pub struct Restrictions {
 /// An operator's word, which the table trusts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub enum Order {
-    /// Every running gateway has restored its records. With `none_lost`, none has exited in the
-    /// last minute either.
+    /// No gateway of an earlier table still runs. With `none_lost`, none has run in the last minute either.
     #[n(0)]
     Confirm {
         #[n(0)]
@@ -302,19 +247,11 @@ pub enum Order {
 /// From a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Reply {
-    /// It is also sent to every gateway when it changes. None while the replica has no table.
+    /// It is also sent to every gateway when it changes. None while the replica takes no part in a table.
     #[n(0)]
     Standing(#[n(0)] Option<Standing>),
     #[n(1)]
-    Acquired {
-        #[n(0)]
-        table: TableId,
-        #[n(1)]
-        tables_joined: u32,
-        /// When it was asked for, and the table time at which it was given.
-        #[n(2)]
-        times: Option<(Duration, Duration)>,
-    },
+    Acquired(#[n(0)] TableId),
     /// The outcomes of the lease's commands, from that number on.
     #[n(2)]
     Applied {
@@ -324,33 +261,37 @@ pub enum Reply {
         first: u64,
         #[n(2)]
         outcomes: Vec<Outcome>,
+        /// The leader had more commands than it could take, so gateways should open fewer IDs.
+        #[n(3)]
+        is_behind: bool,
     },
     /// The lease has been released or retired, or has run out.
     #[n(3)]
     LeaseEnded(#[n(0)] TableId),
-    /// An ID that the gateway holds, or made up, was cancelled at that time.
+    /// An ID that the gateway may be serving was cancelled at that time. The table may not have the cancel.
     #[n(4)]
     Cancelled(#[n(0)] Id, #[n(1)] Option<TableTime>),
-    /// Another gateway is waiting for this one to announce its made-up ID with that number.
+    /// The table has a cancel of that ID, which the lease held after so many of its commands.
     #[n(5)]
-    Wanted(#[n(0)] u64),
-    /// A new table has refused a retry of this answer, whose minute so begins again. It goes to that
-    /// retry's gateway and to the owner's, which keep its log.
-    #[n(20)]
-    Retried(#[n(0)] Box<Report>),
-    /// The gateway is to restore this to any new table, as it does its own IDs. It is the tombstone of a sampled
-    /// answer, or the answer of a gateway that is leaving.
-    #[n(21)]
-    Remember(#[n(0)] Box<Report>),
-    /// For each of a lookup's numbers, whether its ID was cancelled as of that time.
-    /// Then those whose answers had begun, and the IDs that have a sampled one.
+    Revoked {
+        #[n(0)]
+        table: TableId,
+        #[n(1)]
+        key: RequestKey,
+        #[n(2)]
+        commands: u64,
+    },
     #[n(6)]
-    LookedUp(
-        #[n(0)] Vec<(u64, bool)>,
-        #[n(1)] Option<TableTime>,
-        #[n(2)] Option<Vec<(u64, Begun)>>,
-        #[n(3)] Option<Vec<RequestKey>>,
-    ),
+    LookedUp {
+        /// For each of the call's numbers, whether its ID was cancelled.
+        #[n(0)]
+        cancelled: Vec<(u64, bool)>,
+        #[n(1)]
+        as_of: Option<TableTime>,
+        /// For each lookup of one ID whose answer has begun, the body that it answers.
+        #[n(2)]
+        begun: Vec<(u64, BodyDigest)>,
+    },
     /// Whether that order was carried out. Only a retirement can fail, since the lease was renewed.
     #[n(7)]
     Ordered(#[n(0)] u64, #[n(1)] bool),
@@ -369,15 +310,8 @@ pub enum Reply {
         #[n(3)]
         made_at: Option<TableTime>,
     },
-}
-
-/// An answer that has begun, and has not been cancelled.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Begun {
-    #[n(0)]
-    pub body: BodyDigest,
-    #[n(1)]
-    pub owner: Owner,
+    #[n(10)]
+    Read(#[n(0)] Vec<Piece>),
 }
 
 /// A replica's place in its table.
@@ -390,6 +324,8 @@ pub struct Standing {
     pub term: u64,
     #[n(2)]
     pub leader: Leader,
+    #[n(3)]
+    pub shard: Shard,
 }
 
 /// Who leads, as far as a replica knows. A gateway prefers the replica with the greatest.
@@ -416,6 +352,13 @@ pub struct Status {
     pub records: u64,
     #[n(4)]
     pub leases: Vec<LeaseStatus>,
+    /// The room that records, answers and tombstones take, with what is reserved.
+    #[n(5)]
+    pub used_bytes: u64,
+    #[n(6)]
+    pub room_bytes: u64,
+    #[n(7)]
+    pub tombstones: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -429,10 +372,7 @@ pub struct LeaseStatus {
     pub renewed_at: Duration,
     #[n(3)]
     pub silent_for: Duration,
-    /// It has renewed, which a gateway does only once it has restored all its records.
-    #[n(4)]
-    pub has_restored: bool,
     /// How many IDs it holds.
-    #[n(5)]
+    #[n(4)]
     pub held: u64,
 }

@@ -1,4 +1,4 @@
-//! What the ID table's messages are about: tables, leases, IDs, streams and their owners.
+//! What the ID table's messages are about: tables, shards, leases, IDs and streams.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,9 +8,9 @@ use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
 use crate::ids::digest;
-use crate::{Class, EngineDigest, NodeId, Rendering, RequestKey, RequestName, Seat, Tenant, text};
+use crate::{RequestKey, RequestName, Seat, Tenant, mix, text};
 
-/// The random number of one table. A table that is founded after a lost majority has another.
+/// The random number of one table, which `baton ids init` draws.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct TableId(pub u64);
@@ -32,13 +32,13 @@ impl TableTime {
     }
 }
 
-/// The random number of one gateway process, which keeps it in every table.
+/// The random number of one gateway process, which is the same in every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct LeaseId(u64);
 
 impl LeaseId {
-    /// Keeps the 48 bits that a made-up ID has room for.
+    /// Keeps the 48 bits that an unlogged ID has room for.
     pub const fn new(random: u64) -> Self {
         Self(random & ((1 << 48) - 1))
     }
@@ -60,41 +60,39 @@ impl fmt::Display for LeaseId {
     }
 }
 
-/// Where a made-up ID came from.
+/// One of the equal parts into which the IDs are divided. Each is a whole table, with its own replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct MadeUp {
+pub struct Shard {
     #[n(0)]
-    pub lease: LeaseId,
-    /// How many IDs that gateway had made up before this one.
+    pub index: u16,
     #[n(1)]
-    pub number: u64,
+    pub count: u16,
 }
 
-impl MadeUp {
-    /// The bit after the number's 39, which no hashed name has.
-    const MARK: u64 = 1 << 39;
+impl Shard {
+    /// The only one, as by default.
+    pub const ONLY: Self = Self { index: 0, count: 1 };
 
-    /// Spells the ID: 6 bytes of the lease, 5 of the number and its mark, a zero, 4 at random, and a tag.
-    pub fn spell(self, tenant: Tenant, random: u32) -> String {
-        let (lease, number) = (self.lease.0, (self.number | Self::MARK).swap_bytes() >> 24);
-        let start = u128::from(lease) << 80 | u128::from(number) << 40 | u128::from(random);
-        let tag = u32::from_be_bytes(Self::tag(tenant, &start.to_be_bytes()));
-        format!("{}{start:032x}{tag:08x}", RequestName::MADE_UP_PREFIX)
+    /// The one of so many that has that key. All choices of a request have the same.
+    pub fn of(key: RequestKey, count: u16) -> Self {
+        Self { index: (mix(key.family()) % u64::from(count)) as u16, count }
     }
+}
 
-    /// Reads a name back. None unless a gateway has made it up for that tenant.
-    pub fn of(tenant: Tenant, RequestName(name): RequestName) -> Option<Self> {
-        let append = |high: u64, &low: &u8| high << 8 | u64::from(low);
-        let lease = LeaseId(name[..6].iter().fold(0, append));
-        let number = name[6..11].iter().rev().fold(0, append);
-        let is_made_up = number & Self::MARK != 0 && name[16..] == Self::tag(tenant, &name[..16]);
-        is_made_up.then_some(Self { lease, number: number & !Self::MARK })
+impl fmt::Display for Shard {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "shard {} of {}", self.index, self.count)
     }
+}
 
-    /// No client knows a [`Tenant`], so none can spell an ID that makes the table wait for a gateway.
-    fn tag(tenant: Tenant, start: &[u8]) -> [u8; 4] {
-        digest("made up", [&tenant.0, start])
-    }
+/// A gateway's own number for one of its holds in a shard. It is used again after that hold's close.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Slot(pub u32);
+
+impl Slot {
+    /// A gateway holds at most so many IDs in a shard.
+    pub const COUNT: u32 = 1 << 20;
 }
 
 /// A tenant's request ID, as the table needs it.
@@ -104,111 +102,45 @@ pub struct Id {
     pub tenant: Tenant,
     #[n(1)]
     pub key: RequestKey,
+    /// The lease of the gateway that made it up, to serve a request while it had no table. No table opens it.
     #[n(2)]
-    pub made_up: Option<MadeUp>,
+    pub unlogged: Option<LeaseId>,
 }
 
 impl Id {
     pub fn new(tenant: Tenant, request_id: &str) -> Self {
-        let made_up = MadeUp::of(tenant, RequestName::of(request_id));
-        Self { tenant, key: RequestKey::new(tenant, request_id), made_up }
+        let RequestName(name) = RequestName::of(request_id);
+        let lease = LeaseId(name[..6].iter().fold(0, |high, &low| high << 8 | u64::from(low)));
+        let is_unlogged = name[12..] == unlogged_tag(tenant, &name[..12]);
+        Self {
+            tenant,
+            key: RequestKey::new(tenant, request_id),
+            unlogged: is_unlogged.then_some(lease),
+        }
     }
+
+    /// Spells an ordinary ID for a request that brings none.
+    pub fn make_up(random: u128) -> String {
+        format!("{}{random:040x}", RequestName::MADE_UP_PREFIX)
+    }
+
+    /// Spells an unlogged ID: 6 bytes of the lease, 6 of a number that it uses once, and a tag.
+    pub fn make_up_unlogged(tenant: Tenant, lease: LeaseId, number: u64) -> String {
+        let start = u128::from(lease.0) << 48 | u128::from(number % (1 << 48));
+        let tag = u64::from_be_bytes(unlogged_tag(tenant, &start.to_be_bytes()[4..]));
+        format!("{}{start:024x}{tag:016x}", RequestName::MADE_UP_PREFIX)
+    }
+}
+
+/// No client knows a [`Tenant`], so none can spell an ID whose cancel waits for a gateway.
+fn unlogged_tag(tenant: Tenant, start: &[u8]) -> [u8; 8] {
+    digest("unlogged", [&tenant.0, start])
 }
 
 /// One stream on a decode worker. The gateway that begins the stream chooses the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Deserialize)]
 #[cbor(transparent)]
 pub struct StreamId(pub u64);
-
-/// One gateway's attachment to one stream. No two are equal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
-pub struct Version {
-    /// One more than that of the version that it replaced, or 1.
-    #[n(0)]
-    pub count: u32,
-    #[n(1)]
-    pub lease: LeaseId,
-    /// Tells apart the swaps that one gateway has tried. It wraps.
-    #[n(2)]
-    pub serial: u32,
-}
-
-impl Version {
-    /// The first version of an ID that this gateway has made up. No swap decides it.
-    pub fn first_of(lease: LeaseId) -> Self {
-        Self { count: 1, lease, serial: 0 }
-    }
-}
-
-/// The stream of a made-up ID's first version. If the table has not heard of that, event ids carry it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct FirstStream {
-    #[n(0)]
-    pub id: StreamId,
-    #[n(1)]
-    pub decode: NodeId,
-    #[n(2)]
-    pub cached_tokens: u32,
-}
-
-/// The version that may deliver an answer's tokens, and the two nodes that may have its log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct Owner {
-    #[n(0)]
-    pub version: Version,
-    #[cbor(n(1), with = "text")]
-    pub gateway_address: Arc<str>,
-    #[n(2)]
-    pub stream: StreamId,
-    #[n(3)]
-    pub decode: NodeId,
-    #[cbor(n(4), with = "text")]
-    pub decode_address: Arc<str>,
-    /// For the answer's usage, which a decode worker's log lacks.
-    #[n(5)]
-    pub cached_tokens: u32,
-    /// The stream that made the answer's first token, if that was another. It names the answer in usage logs.
-    #[n(6)]
-    pub began_on: Option<StreamId>,
-    /// The only engine that can generate the answer again.
-    #[n(7)]
-    pub engine: Option<EngineDigest>,
-    #[n(8)]
-    pub other_streams: Option<Box<OtherStreams>>,
-    /// The class in which the answer began, and so is served and billed.
-    #[n(12)]
-    pub class: Option<Class>,
-    #[n(13)]
-    pub rendering: Option<Box<Rendering>>,
-    /// It could not be generated again, so it may be kept past its minute.
-    #[n(14)]
-    pub is_sampled: Option<bool>,
-}
-
-impl Owner {
-    /// The stream that made the answer's first token.
-    pub fn first_stream(&self) -> StreamId {
-        self.began_on.unwrap_or(self.stream)
-    }
-
-    /// The key of its answer's tombstone, if that is the key of the request.
-    pub fn tombstone(&self, key: RequestKey) -> RequestKey {
-        RequestKey(digest("tombstone", [&key.0, &self.first_stream().0.to_le_bytes()]))
-    }
-}
-
-/// The streams of a deterministic answer that may have gone further than its owner's.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-#[cbor(transparent)]
-pub struct OtherStreams(pub Vec<OtherStream>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct OtherStream {
-    #[n(0)]
-    pub id: StreamId,
-    #[n(1)]
-    pub decode: NodeId,
-}
 
 /// The gateway behind a lease.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -226,17 +158,30 @@ pub struct Lessee {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::BodyDigest;
 
     #[test]
-    fn a_made_up_id_is_read_back_and_no_other_id_looks_made_up() {
+    fn an_unlogged_id_names_its_lease_and_no_other_id_looks_unlogged() {
         let (tenant, other) = (Tenant([1; 16]), Tenant([2; 16]));
-        let read = |tenant, id: &str| Id::new(tenant, id).made_up;
-        for number in [0, 1, 0x12_3456_789a, (1 << 39) - 1] {
-            let made_up = MadeUp { lease: LeaseId::new(u64::MAX / 7), number };
-            let id = made_up.spell(tenant, u32::MAX);
-            assert_eq!(read(tenant, &id), Some(made_up));
-            assert_eq!((read(other, &id), read(tenant, &id.replace("00ff", "00ee"))), (None, None));
+        let read = |tenant, id: &str| Id::new(tenant, id).unlogged;
+        for number in [0, 1, 0x12_3456_789a, u64::MAX] {
+            let lease = LeaseId::new(u64::MAX / 7);
+            let id = Id::make_up_unlogged(tenant, lease, number);
+            assert_eq!(read(tenant, &id), Some(lease));
+            assert_eq!((read(other, &id), read(tenant, &id.replace("249", "248"))), (None, None));
         }
-        assert!((0..10_000).all(|id| read(tenant, &id.to_string()).is_none()));
+        assert!((0..10_000).all(|it| read(tenant, &Id::make_up(it)).is_none()));
+        assert!((0..10_000).all(|it| read(tenant, &it.to_string()).is_none()));
+    }
+
+    #[test]
+    fn keys_spread_evenly_over_shards_and_choices_stay_together() {
+        let mut counts = [0; 8];
+        for number in 0..8000 {
+            let key = Id::new(Tenant([1; 16]), &number.to_string()).key;
+            assert_eq!(Shard::of(key.of_choice(BodyDigest([2; 16]), 3), 8), Shard::of(key, 8));
+            counts[usize::from(Shard::of(key, 8).index)] += 1;
+        }
+        assert!(counts.iter().all(|it| (900..1100).contains(it)), "{counts:?}");
     }
 }

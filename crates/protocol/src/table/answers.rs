@@ -1,0 +1,180 @@
+//! An answer's log in the table: what gateways append to it, and read of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use minicbor::{Decode, Decoder, Encode};
+
+use super::{Slot, StreamId};
+use crate::{Class, Finish, LocalTime, NodeId, Origin, RequestKey, text};
+
+/// Tells apart the answers of one shard. A later one has a greater number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct AnswerNumber(pub u64);
+
+/// How an answer began. Every gateway that goes on with it, or bills it, does so by this.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Beginning {
+    /// The stream that made its first token, which names it in usage logs.
+    #[n(0)]
+    pub name: StreamId,
+    #[n(1)]
+    pub cached_tokens: u32,
+    #[n(2)]
+    pub class: Class,
+    #[n(3)]
+    pub origin: Option<Origin>,
+    /// What the clock showed, if its chat template read that.
+    #[n(4)]
+    pub rendered_at: Option<LocalTime>,
+    /// What its usage line needs besides. Only gateways read it.
+    #[cbor(n(5), with = "minicbor::bytes")]
+    pub bill: Option<Vec<u8>>,
+}
+
+/// The stream that last made an answer's tokens. It may have ended, or have gone another way.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Hint {
+    #[n(0)]
+    pub stream: StreamId,
+    #[n(1)]
+    pub decode: NodeId,
+    #[cbor(n(2), with = "text")]
+    pub address: Arc<str>,
+}
+
+/// All that the table knows of an answer but its tokens. The default is of one that has not begun.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Summary {
+    #[n(0)]
+    pub answer: AnswerNumber,
+    /// In tokens, without the ending.
+    #[n(1)]
+    pub length: u32,
+    #[n(2)]
+    pub finish: Option<Finish>,
+    #[n(3)]
+    pub beginning: Option<Beginning>,
+    /// None once it has ended.
+    #[n(4)]
+    pub hint: Option<Hint>,
+    /// The hold that made its last append is still open.
+    #[n(5)]
+    pub has_writer: bool,
+    /// For how long, in table time, it has not grown since it was first opened.
+    #[n(6)]
+    pub idle_for: Duration,
+    /// The most tokens that a client is known to have been sent.
+    #[n(7)]
+    pub delivered: u32,
+}
+
+/// Tokens for the end of an answer's log.
+///
+/// It wins if its slot holds the ID with its body, the ID is not cancelled, the log has no ending,
+/// `position` is the log's length, and it is either the first of its run or its run made the last append.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Append<'a> {
+    #[n(0)]
+    pub slot: Slot,
+    /// Tells apart the runs of one hold. A run is one attempt to extend the committed log.
+    #[n(1)]
+    pub run: u32,
+    #[n(2)]
+    pub is_first: bool,
+    #[n(3)]
+    pub position: u32,
+    /// How many of the answer's tokens its gateway has sent to a client.
+    #[n(4)]
+    pub delivered: u32,
+    /// They are [packed](crate::packed), and the table keeps them so.
+    #[cbor(b(5), with = "minicbor::bytes")]
+    pub tokens: &'a [u8],
+    /// Packed too. Each token of an answer has as many.
+    #[cbor(b(6), with = "minicbor::bytes")]
+    pub logprobs: Option<&'a [u8]>,
+    #[n(7)]
+    pub extras: Option<Box<Extras>>,
+}
+
+/// What few appends have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Extras {
+    /// It counts only at position 0.
+    #[n(0)]
+    pub beginning: Option<Beginning>,
+    #[n(1)]
+    pub hint: Option<Hint>,
+    /// The ending, which follows the tokens.
+    #[n(2)]
+    pub finish: Option<Finish>,
+}
+
+/// Encoded [`Append`]s, one after another. They are copied as bytes until the table applies them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Appends(#[cbor(with = "minicbor::bytes")] pub Vec<u8>);
+
+impl Appends {
+    pub fn push(&mut self, append: &Append) {
+        minicbor::encode(append, &mut self.0).expect("a vector takes any bytes");
+    }
+
+    /// Decodes them. Nothing follows an error.
+    pub fn iter(&self) -> impl Iterator<Item = Result<Append<'_>, minicbor::decode::Error>> {
+        let mut decoder = Decoder::new(&self.0);
+        std::iter::from_fn(move || {
+            let end = self.0.len();
+            (decoder.position() < end)
+                .then(|| decoder.decode().inspect_err(|_| decoder.set_position(end)))
+        })
+    }
+}
+
+/// Why an append was not committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Rejection {
+    #[n(0)]
+    Lost,
+    /// It would have won, but the table is full.
+    #[n(1)]
+    NoRoom,
+}
+
+/// Asks for an answer's tokens, from that position on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Read {
+    #[n(0)]
+    pub key: RequestKey,
+    #[n(1)]
+    pub answer: AnswerNumber,
+    #[n(2)]
+    pub from: u32,
+}
+
+/// Some committed tokens of an answer. A replica that is behind gives fewer, and an older summary.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Piece {
+    #[n(0)]
+    pub key: RequestKey,
+    #[n(1)]
+    pub summary: Summary,
+    #[n(2)]
+    pub from: u32,
+    /// Packed, as in an [`Append`].
+    #[cbor(n(3), with = "minicbor::bytes")]
+    pub tokens: Vec<u8>,
+    #[cbor(n(4), with = "minicbor::bytes")]
+    pub logprobs: Vec<u8>,
+}
+
+/// An answer whose gateway's lease ended while it held it, so that its last usage line may be missing.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Unbilled {
+    #[n(0)]
+    pub beginning: Beginning,
+    #[n(1)]
+    pub delivered: u32,
+}
