@@ -13,6 +13,7 @@
 //! [`shell`] has the sockets.
 
 mod client;
+pub mod disk;
 mod forecasts;
 mod grace;
 mod numbers;

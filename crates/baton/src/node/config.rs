@@ -31,7 +31,7 @@ fn change_flags(mut command: Command, mut change: impl FnMut(Arg) -> Arg) -> Com
         // A setting never says whom to retire, forces that, or gives the operator's word.
         let mut change = |flag: Arg| match flag.get_id().as_str() {
             "name" | "force" if name == "retire" => flag,
-            "none_lost" | "table" => flag,
+            "none_lost" | "table" | "discard" => flag,
             _ => change(flag),
         };
         command = command.mut_subcommand(name, |node| {

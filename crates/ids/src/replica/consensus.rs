@@ -1,72 +1,92 @@
-//! One member of one table's Raft group: elections, the log, and changes of members.
+//! One voter of one table's Raft group: elections, the log, and which messages wait for the disk.
+//!
+//! Only a vote, a request for one and an acknowledgement wait. So heartbeats go on while a disk hangs,
+//! and a leader applies what a majority has synced, whether or not its own disk is among them.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
-use protobuf::Message as _;
-use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType};
-use raft::prelude::{HardState, Message, MessageType};
-use raft::{Config, RawNode, StateRole};
+use raft::prelude::{ConfState, Entry, HardState, Message, MessageType};
+use raft::{Config, RaftState, RawNode, StateRole};
 
-use super::REPLICAS_MAX;
 use super::log::Log;
-use super::messages::{Position, RaftId};
 use super::pacing::Pacing;
 use super::sluggishness::Sluggishness;
-
-/// The unit of Raft's clock. A replica sleeps through the ticks at which nothing is due.
-pub(super) const TICK: Duration = Duration::from_millis(5);
+use super::timeouts::{TICK, Timeouts};
+use super::{REPLICAS_MAX, Settings};
+use crate::disk::Position;
 
 /// A leader sends heartbeats at least this often.
 const HEARTBEAT_TICKS_MAX: usize = 4;
 
-/// After a split vote, each ordinal waits this much longer than the one before, on top of its stagger.
-const SPLIT_STAGGER_TICKS: usize = 5;
-
 /// With [`MESSAGES_IN_FLIGHT_MAX`], it keeps a slow follower's backlog within a link's outbox. A
 /// link on which no whole message arrives in a second is taken for broken.
-pub(super) const ENTRY_BYTES_MAX: usize = 32 << 10;
+const ENTRY_BYTES_MAX: usize = 32 << 10;
 const MESSAGES_IN_FLIGHT_MAX: usize = 128;
 
 /// A leader proposes no more while so many entries wait for a majority.
 const UNCOMMITTED_ENTRIES_MAX: u64 = 256;
 
-/// A learner has caught up once it lacks no more entries than this.
-const LEARNER_LAG_MAX: u64 = 100;
+/// A replica takes no more entries while so many bytes of them wait for its disk.
+const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
+
+/// A term, and the vote that was cast in it.
+pub(super) type Ballot = (u64, u64);
 
 pub(super) struct Consensus {
     node: RawNode<Log>,
-    /// The last committed entry.
-    position: Position,
-    /// The members have not changed since this entry.
-    changed_at: u64,
+    replicas: usize,
+    pub timeouts: Timeouts,
     pacing: Pacing,
     sluggishness: Sluggishness,
-    ticks_uncounted: u32,
-    /// The last term in which it was a candidate, and for how many ticks.
-    candidacy: (u64, usize),
+    /// What waits for the next write to the disk, and for the one in flight.
+    unwritten: Waiting,
+    writing: Option<Waiting>,
+    synced_ballot: Ballot,
     /// How many ticks after its own turn to stand every other replica has had one.
     others_ticks: u32,
     /// For how many ticks it has had no leader, since it let its turn pass.
     deferred_ticks: Option<u32>,
+    /// Messages whose write has ended.
+    released: Vec<Message>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// The number of the library's last `Ready`.
+    ready: u64,
+    ballot: Ballot,
+    messages: Vec<Message>,
+}
+
+/// Raft takes zero to mean nobody.
+fn raft_id(ordinal: usize) -> u64 {
+    ordinal as u64 + 1
+}
+
+fn ordinal_of(id: u64) -> Option<usize> {
+    id.checked_sub(1).map(|it| it as usize)
 }
 
 impl Consensus {
-    /// Starts as a follower with no log after `position`, in a term in which it has cast `vote`.
+    /// Starts as a follower, with a snapshot at `base` and the entries that follow it on its disk.
     pub fn start(
-        id: RaftId,
-        election_timeout: Duration,
-        position: Position,
-        (term, vote): (u64, u64),
+        settings: &Settings,
+        (base, entries): (Position, VecDeque<Entry>),
+        committed: u64,
+        (term, vote): Ballot,
     ) -> Self {
+        let &Settings { ordinal, replicas, election_timeout, .. } = settings;
         // Election timeouts are staggered by ordinal. So votes seldom split, and nothing is drawn at random.
         let ticks = election_timeout.div_duration_f64(TICK).round() as usize;
         let stagger = ticks.div_ceil(5);
         let heartbeat_tick = (ticks * 2 / 5).min(HEARTBEAT_TICKS_MAX);
-        let min_election_tick = ticks + id.ordinal() * stagger;
+        let min_election_tick = ticks + ordinal * stagger;
         let config = Config {
-            id: id.0,
-            applied: position.index,
+            id: raft_id(ordinal),
+            applied: base.index,
             heartbeat_tick,
             // The others must have given up on the leader by the time that the first one stands.
             election_tick: ticks - stagger,
@@ -78,24 +98,24 @@ impl Consensus {
             max_inflight_msgs: MESSAGES_IN_FLIGHT_MAX,
             ..Config::default()
         };
-        let state = HardState { term, vote, commit: position.index, ..HardState::default() };
-        let log = Log::after(state, position.term, position.members.clone());
+        let commit = committed.max(base.index);
+        let state = HardState { term, vote, commit, ..HardState::default() };
+        let voters = ConfState::from(((0..replicas).map(raft_id), []));
+        let log = Log::new(RaftState::new(state, voters), base, entries);
         let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
         Self {
             node: node.expect("the settings are valid"),
-            changed_at: position.index,
-            position,
+            replicas,
+            timeouts: Timeouts::new(election_timeout),
             pacing: Pacing::default(),
             sluggishness: Sluggishness::default(),
-            ticks_uncounted: 0,
-            candidacy: (0, 0),
-            others_ticks: ((REPLICAS_MAX - id.ordinal()) * stagger) as u32,
+            unwritten: Waiting::default(),
+            writing: None,
+            synced_ballot: (term, vote),
+            others_ticks: ((REPLICAS_MAX - ordinal) * stagger) as u32,
             deferred_ticks: None,
+            released: Vec::new(),
         }
-    }
-
-    pub fn members(&self) -> &ConfState {
-        &self.position.members
     }
 
     pub fn log(&self) -> &Log {
@@ -106,80 +126,102 @@ impl Consensus {
         self.node.mut_store()
     }
 
+    /// As [`Log::trim`]. The library reads each entry once more, after the disk has it.
+    pub fn trim(&mut self, unwanted: u64, applied: u64, bytes_max: usize) {
+        let done = applied.min(self.node.raft.raft_log.applied);
+        self.log_mut().trim(unwanted, done, bytes_max);
+    }
+
     pub fn first_index(&self) -> u64 {
         self.node.raft.raft_log.first_index()
     }
 
-    pub fn last_index(&self) -> u64 {
-        self.node.raft.raft_log.last_index()
+    pub fn last(&self) -> Position {
+        let log = &self.node.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
     }
 
     pub fn committed(&self) -> u64 {
-        self.position.index
+        self.node.raft.raft_log.committed
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        (self.node.raft.term, self.node.raft.vote)
     }
 
     pub fn term(&self) -> u64 {
         self.node.raft.term
     }
 
-    pub fn leader(&self) -> Option<RaftId> {
-        Some(RaftId(self.node.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
+    /// The leader's ordinal.
+    pub fn leader(&self) -> Option<usize> {
+        ordinal_of(self.node.raft.leader_id)
     }
 
     pub fn is_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
 
-    pub fn position(&self) -> &Position {
-        &self.position
-    }
-
     /// Learns that this entry is committed. False if its log does not reach so far.
-    pub fn commit_to(&mut self, position: &Position) -> bool {
+    pub fn commit_to(&mut self, Position { term, index }: Position) -> bool {
         let log = &mut self.node.raft.raft_log;
-        position.index <= log.committed || log.maybe_commit(position.index, position.term)
+        index <= log.committed || log.maybe_commit(index, term)
     }
 
-    /// The term and the vote with which to start again, from the copy of a replica in `donors_term`.
-    pub fn ballot(&self, donors_term: u64) -> (u64, u64) {
-        (self.term(), self.node.raft.vote).max((donors_term, raft::INVALID_ID))
+    /// Goes on in that term, unless its own is higher, as one in which it has voted.
+    pub fn spend_vote(&mut self, term: u64) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(term.max(raft.term), raft::INVALID_ID);
+        raft.vote = raft.id;
     }
 
-    /// Only one tick in `stretch` counts towards an election. Heartbeats keep their pace.
-    pub fn tick(&mut self, ticks: u32, stretch: u32) {
+    /// Stops counting on what that replica, which may be this one, did in its earlier lives.
+    pub fn note_new_life(&mut self, ordinal: usize) {
+        let (id, raft) = (raft_id(ordinal), &mut self.node.raft);
+        let (next, is_own) = (raft.raft_log.last_index() + 1, id == raft.id);
+        if raft.state == StateRole::Leader && !is_own {
+            let progress = raft.mut_prs().get_mut(id).expect("every ordinal is a voter");
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next);
+            raft.lead_transferee.take_if(|it| *it == id);
+        } else if raft.state != StateRole::Follower || raft.leader_id == id || is_own {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        let is_current = |it: &Message| !is_own && it.to != id;
+        let writing = self.writing.iter_mut().map(|it| &mut it.messages);
+        let waiting = [&mut raft.msgs, &mut self.unwritten.messages, &mut self.released];
+        writing.chain(waiting).for_each(|it| it.retain(is_current));
+        self.pacing.retain(is_current);
+    }
+
+    /// `sync_time` is that of the disks which a commit needs.
+    pub fn tick(&mut self, ticks: u32, sync_time: Duration) {
         if self.is_leader() && ticks >= self.ticks_to_sleep() {
             self.pacing.set_spares(self.spare_followers());
         }
         self.pacing.pass(TICK * ticks);
-        let log_ends = self.is_leader().then(|| (self.last_index(), self.committed()));
-        if self.sluggishness.must_resign(TICK * ticks, log_ends) {
+        self.timeouts.set_sync_time(sync_time);
+        let has_followers = self.is_leader() && self.replicas > 1;
+        let log_ends = has_followers.then(|| (self.last().index, self.committed()));
+        if self.sluggishness.must_resign(TICK * ticks, log_ends, 3 * sync_time) {
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
         for _ in 0..ticks {
-            if self.waits_out_a_split() {
-                continue;
+            let awaits_disk = self.leader().is_none() && self.ballot() != self.synced_ballot;
+            if !awaits_disk && self.timeouts.counts_tick() {
+                self.node.tick();
+            } else if self.is_leader() {
+                // Heartbeats keep their pace.
+                let elapsed = &mut self.node.raft.election_elapsed;
+                *elapsed = elapsed.saturating_sub(1);
+                self.node.tick();
             }
-            self.ticks_uncounted = (self.ticks_uncounted + 1) % stretch;
-            let elapsed = &mut self.node.raft.election_elapsed;
-            *elapsed = elapsed.saturating_sub(usize::from(self.ticks_uncounted > 0));
-            self.node.tick();
         }
         let was_needed = self.is_needed();
         self.deferred_ticks = self.deferred_ticks.map(|it| it.saturating_add(ticks));
         if self.is_needed() && !was_needed && self.node.raft.state == StateRole::PreCandidate {
             _ = self.node.campaign();
         }
-    }
-
-    /// Counts a tick as a candidate, and says whether it is one that its next turn is put off by.
-    fn waits_out_a_split(&mut self) -> bool {
-        let raft = &self.node.raft;
-        if raft.state != StateRole::Candidate {
-            return false;
-        }
-        let (term, ticks) = self.candidacy;
-        self.candidacy = (raft.term, if term == raft.term { ticks + 1 } else { 1 });
-        self.candidacy.1 <= RaftId(raft.id).ordinal() * SPLIT_STAGGER_TICKS
     }
 
     /// Whether the others have failed to elect a leader. It may have entries that they all lack.
@@ -200,13 +242,12 @@ impl Consensus {
 
     /// The voters beyond the majority that has the longest logs.
     fn spare_followers(&self) -> Vec<u64> {
-        let (raft, ConfState { voters, voters_outgoing, .. }) = (&self.node.raft, self.members());
-        let may_be_spared = |id: &u64| *id != raft.id && voters_outgoing.is_empty();
-        let mut followers = Vec::from_iter(voters.iter().copied().filter(may_be_spared));
+        let raft = &self.node.raft;
+        let voters = (0..self.replicas).map(raft_id);
+        let mut followers = Vec::from_iter(voters.filter(|&id| id != raft.id));
         // The lowest ordinal is the first to stand, and can win only with the whole log.
-        let matched = |id| raft.prs().get(id).map(|it| it.matched);
-        followers.sort_by_key(|&id| (Reverse(matched(id)), RaftId(id).ordinal()));
-        followers.into_iter().skip(voters.len() / 2).collect()
+        followers.sort_by_key(|&id| (Reverse(raft.prs().get(id).map(|it| it.matched)), id));
+        followers.into_iter().skip(self.replicas / 2).collect()
     }
 
     /// Has every follower told of each entry and each commit at once, for a while.
@@ -216,75 +257,60 @@ impl Consensus {
 
     /// Whether the leader counts on entries that this replica has forgotten. The library would panic.
     pub fn has_forgotten(&self, message: &Message) -> bool {
-        (message.to, message.msg_type) == (self.node.raft.id, MessageType::MsgHeartbeat)
+        message.msg_type == MessageType::MsgHeartbeat
             && message.term >= self.term()
-            && message.commit > self.last_index()
+            && message.commit > self.last().index
     }
 
-    pub fn step(&mut self, message: Message) {
-        // The library would count it towards the next term, and so depose a healthy leader.
-        let is_stale_grant = message.msg_type == MessageType::MsgRequestPreVoteResponse
-            && !message.reject
-            && message.term <= self.term();
-        // The leader still writes to this ordinal's old voter, and the library does not check.
-        if message.to == self.node.raft.id && !is_stale_grant {
-            // It refuses only answers from replicas that are members no more.
+    /// It neither stands nor votes for a log that ends before `floor`.
+    pub fn step(&mut self, message: Message, floor: Position) {
+        let is_refused = match message.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                Position { term: message.log_term, index: message.index } < floor
+            }
+            MessageType::MsgTimeoutNow => self.last() < floor,
+            // The library would count a stale grant towards the next term, and so depose a healthy leader.
+            MessageType::MsgRequestPreVoteResponse => {
+                !message.reject && (message.term <= self.term() || self.last() < floor)
+            }
+            MessageType::MsgAppend => self.log().unwritten_bytes() > UNWRITTEN_BYTES_MAX,
+            _ => false,
+        };
+        if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.term() {
+            self.timeouts.note_leader();
+        }
+        if !is_refused {
             _ = self.node.step(message);
         }
     }
 
     /// That replica says that it does not lead. If it was the leader, its silence need not be waited for.
-    pub fn note_not_leading(&mut self, id: RaftId) {
+    pub fn note_not_leading(&mut self, ordinal: usize) {
         let raft = &mut self.node.raft;
-        if raft.leader_id == id.0 {
+        if raft.leader_id == raft_id(ordinal) {
             raft.election_elapsed = raft.election_elapsed.max(raft.election_timeout());
         }
     }
 
     pub fn can_propose(&self) -> bool {
-        let raft = &self.node.raft;
         self.is_leader()
-            && raft.lead_transferee.is_none()
-            && raft.raft_log.last_index() - raft.raft_log.committed < UNCOMMITTED_ENTRIES_MAX
+            && self.node.raft.lead_transferee.is_none()
+            && self.last().index - self.committed() < UNCOMMITTED_ENTRIES_MAX
+            && self.log().unwritten_bytes() <= UNWRITTEN_BYTES_MAX
     }
 
-    /// Call it only if it [can](Self::can_propose). Returns the entry's index and term.
-    pub fn propose(&mut self, data: Vec<u8>) -> (u64, u64) {
+    /// Call it only if it [can](Self::can_propose). Returns the entry's position.
+    pub fn propose(&mut self, data: Vec<u8>) -> Position {
         self.node.propose(Vec::new(), data).expect("a leader takes proposals");
-        (self.node.raft.raft_log.last_index(), self.term())
-    }
-
-    /// Takes the next step towards making a running process its ordinal's voter, if this one leads.
-    ///
-    /// It becomes a learner first. Once it has caught up, it replaces the old voter by joint consensus.
-    pub fn admit(&mut self, id: RaftId) {
-        let (raft, members) = (&self.node.raft, &self.position.members);
-        let is_changing = raft.has_pending_conf() || !members.voters_outgoing.is_empty();
-        if !self.can_propose() || is_changing || members.voters.contains(&id.0) {
-            return;
-        }
-        // It must have the entry that made it a learner. An older answer may be a dead process's.
-        let caught_up_at = self.changed_at.max(self.committed().saturating_sub(LEARNER_LAG_MAX));
-        let (kind, rivals) = match raft.prs().get(id.0).map(|learner| learner.matched) {
-            None => (ConfChangeType::AddLearnerNode, &members.learners),
-            Some(matched) if matched >= caught_up_at => (ConfChangeType::AddNode, &members.voters),
-            Some(_) => return,
-        };
-        let change =
-            |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
-        let replaced = rivals.iter().filter(|&&old| RaftId(old).ordinal() == id.ordinal());
-        let removals = replaced.map(|&old| change(ConfChangeType::RemoveNode, old));
-        let changes = removals.chain([change(kind, id.0)]).collect();
-        let change = ConfChangeV2 { changes, ..Default::default() };
-        self.node.propose_conf_change(Vec::new(), change).expect("a leader takes proposals");
+        self.last()
     }
 
     /// Goes on with a follower that had fallen behind the log, and whose copy reaches `applied`.
-    pub fn resume(&mut self, id: RaftId, applied: u64) {
+    pub fn resume(&mut self, ordinal: usize, applied: u64) {
         let (first, committed) = (self.first_index(), self.committed());
         if self.is_leader()
             && (first..=committed + 1).contains(&(applied + 1))
-            && let Some(progress) = self.node.raft.mut_prs().get_mut(id.0)
+            && let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(ordinal))
             && progress.next_idx < first
         {
             progress.become_probe();
@@ -292,18 +318,18 @@ impl Consensus {
         }
     }
 
-    /// Asks the voter with the longest log, of those given, to lead.
-    pub fn hand_over(&mut self, willing: impl Iterator<Item = RaftId>) {
+    /// Asks the one with the longest log, of those given, to lead. It proposes nothing meanwhile.
+    pub fn hand_over(&mut self, willing: impl Iterator<Item = usize>) {
         let progress = self.node.raft.prs();
-        let voters = willing.filter(|id| self.members().voters.contains(&id.0));
-        let successor = voters.max_by_key(|id| progress.get(id.0).map(|it| it.matched));
+        let successor = willing.map(raft_id).max_by_key(|&id| progress.get(id).map(|it| it.matched));
         if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {
-            self.node.transfer_leader(successor.0);
+            self.node.transfer_leader(successor);
         }
     }
 
     /// Does what the library has made ready. A replica that is not `fit_to_lead` stands only as the last.
-    pub fn settle(&mut self, fit_to_lead: bool, mut send: impl FnMut(Message)) {
+    pub fn settle(&mut self, fit_to_lead: bool, mut send: impl FnMut(usize, Message)) {
+        let mut send = |it: Message| send(ordinal_of(it.to).expect("it is to a voter"), it);
         match self.node.raft.state {
             _ if self.leader().is_some() => self.deferred_ticks = None,
             StateRole::PreCandidate if !fit_to_lead => _ = self.deferred_ticks.get_or_insert(0),
@@ -312,33 +338,62 @@ impl Consensus {
         let may_stand = fit_to_lead || self.is_needed();
         // Otherwise followers learn of a commit from the next entry or heartbeat.
         self.node.skip_bcast_commit(!self.pacing.is_hurried());
+        self.released.drain(..).for_each(&mut send);
         while self.node.has_ready() {
             let mut ready = self.node.ready();
-            let mut messages = ready.take_messages();
-            messages.append(&mut ready.take_persisted_messages());
-            let mut committed = ready.take_committed_entries();
+            for message in [ready.take_messages(), ready.take_persisted_messages()].concat() {
+                match (message.msg_type, message.reject) {
+                    (MessageType::MsgRequestPreVote, _) if !may_stand => {}
+                    (MessageType::MsgRequestPreVoteResponse, false) => {
+                        self.timeouts.note_pre_vote_granted();
+                        send(message);
+                    }
+                    (
+                        MessageType::MsgRequestVote
+                        | MessageType::MsgRequestVoteResponse
+                        | MessageType::MsgAppendResponse,
+                        false,
+                    ) => self.unwritten.hold(message),
+                    _ => self.pacing.send(message, &mut send),
+                }
+            }
             self.node.mut_store().append(ready.take_entries());
-            let mut rest = self.node.advance_append(ready);
-            messages.append(&mut rest.take_messages());
-            committed.append(&mut rest.take_committed_entries());
-            messages.retain(|it| may_stand || it.msg_type != MessageType::MsgRequestPreVote);
-            messages.into_iter().for_each(|it| self.pacing.send(it, &mut send));
-            committed.iter().for_each(|entry| self.note_commit(entry));
+            self.unwritten.ready = ready.number();
+            self.node.advance_append_async(ready);
             self.node.advance_apply();
         }
     }
 
-    fn note_commit(&mut self, entry: &Entry) {
-        (self.position.index, self.position.term) = (entry.index, entry.term);
-        if entry.entry_type == EntryType::EntryConfChangeV2 {
-            self.changed_at = entry.index;
-            let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader wrote it");
-            self.position.members =
-                self.node.apply_conf_change(&change).expect("its leader checked it");
-            // Another process has taken its ordinal. The library would lead on, and refuse every proposal.
-            if self.is_leader() && !self.node.raft.promotable() {
-                self.node.raft.become_follower(self.term(), raft::INVALID_ID);
-            }
+    /// Notes that a write with its ballot and its whole log has begun. It must be [settled](Self::settle).
+    pub fn begin_write(&mut self) {
+        self.writing = Some(Waiting { ballot: self.ballot(), ..mem::take(&mut self.unwritten) });
+    }
+
+    /// Notes that this write is synced.
+    pub fn end_write(&mut self) {
+        let Some(Waiting { ready, ballot, mut messages }) = self.writing.take() else { return };
+        self.node.on_persist_ready(ready);
+        self.released.append(&mut messages);
+        if mem::replace(&mut self.synced_ballot, ballot) != ballot && self.leader().is_none() {
+            let raft = &self.node.raft;
+            let candidate = ordinal_of(raft.id).filter(|_| raft.state == StateRole::Candidate);
+            self.timeouts.note_vote_synced(candidate);
+        }
+    }
+
+    pub fn has_released(&self) -> bool {
+        !self.released.is_empty()
+    }
+}
+
+impl Waiting {
+    /// Of two messages that say the same, or acknowledge one leader's entries, it keeps only the greater.
+    fn hold(&mut self, message: Message) {
+        let gist = |it: &Message| (it.msg_type, it.to, it.term);
+        match self.messages.iter_mut().find(|it| gist(it) == gist(&message)) {
+            Some(held) if held.index <= message.index => *held = message,
+            Some(_) => {}
+            None => self.messages.push(message),
         }
     }
 }
@@ -347,73 +402,43 @@ impl Consensus {
 mod tests {
     use super::*;
 
-    fn run(group: &mut [Consensus]) {
-        let mut messages: Vec<Message> = Vec::new();
-        for _ in 0..200 {
-            let arrived = std::mem::take(&mut messages);
-            for member in &mut *group {
-                arrived.iter().for_each(|it| member.step(it.clone()));
-                member.tick(1, 1);
-                if member.can_propose() {
-                    member.propose(vec![0]);
-                }
-                member.settle(true, |it| messages.push(it));
-            }
-        }
-    }
-
-    #[test]
-    fn a_leader_that_another_process_of_its_ordinal_replaces_steps_down() {
-        let ids = [(100, 0), (100, 1), (100, 2), (200, 0)]
-            .map(|(life, ordinal)| RaftId::new(life, ordinal));
-        let members = ConfState::from((ids[..3].iter().map(|it| it.0), []));
-        let position = Position { index: 1, term: 1, members };
-        let mut group = ids.map(|id| Consensus::start(id, 20 * TICK, position.clone(), (1, 0)));
-        run(&mut group);
-        for _ in ["learner", "voter"] {
-            assert!(group[0].is_leader());
-            group[0].admit(ids[3]);
-            run(&mut group);
-        }
-        let leaders = Vec::from_iter(group.iter().filter(|it| it.is_leader()));
-        assert!(!group[0].is_leader() && leaders.len() == 1);
-        assert!(leaders[0].members().voters.contains(&ids[3].0));
+    fn start(ordinal: usize, term: u64) -> Consensus {
+        let log = (Position { term: 1, index: 1 }, VecDeque::new());
+        Consensus::start(&Settings::new(ordinal, 3), log, 1, (term, raft::INVALID_ID))
     }
 
     #[test]
     fn votes_split_only_once_though_a_message_takes_as_long_as_the_stagger() {
-        let ids = [0, 1, 2].map(|ordinal| RaftId::new(1, ordinal));
-        let members = ConfState { voters: ids.map(|it| it.0).into(), ..ConfState::default() };
-        let position = Position { index: 1, term: 1, members };
         for (delay, head_start) in (1..=3).flat_map(|delay| (0..5).map(move |it| (delay, it))) {
-            let mut group =
-                [1, 2].map(|it| Consensus::start(ids[it], 10 * TICK, position.clone(), (1, 0)));
-            group[1].tick(head_start, 1);
-            let mut network = std::collections::VecDeque::from(vec![Vec::<Message>::new(); delay]);
+            let mut group = [1, 2].map(|it| (it, start(it, 1)));
+            group[1].1.tick(head_start, Duration::ZERO);
+            let mut network = VecDeque::from(vec![Vec::<(usize, Message)>::new(); delay]);
             for _ in 0..60 {
                 let (arrived, mut sent) = (network.pop_front().unwrap(), Vec::new());
-                for member in &mut group {
-                    member.tick(1, 1);
-                    arrived.iter().for_each(|it| member.step(it.clone()));
-                    member.settle(true, |it| sent.push(it));
+                for (ordinal, member) in &mut group {
+                    member.tick(1, Duration::ZERO);
+                    let its = arrived.iter().filter(|(to, _)| to == ordinal);
+                    its.for_each(|(_, it)| member.step(it.clone(), Position::default()));
+                    member.settle(true, |to, it| sent.push((to, it)));
+                    member.begin_write();
+                    member.end_write();
+                    member.settle(true, |to, it| sent.push((to, it)));
                 }
                 network.push_back(sent);
             }
-            let term = group.iter().find(|it| it.is_leader()).map(Consensus::term);
+            let term = group.iter().find(|(_, it)| it.is_leader()).map(|(_, it)| it.term());
             assert!(matches!(term, Some(2 | 3)), "{term:?} with {delay} and {head_start}");
         }
     }
 
     #[test]
     fn a_pre_vote_that_was_granted_for_an_earlier_term_starts_no_election() {
-        let ids = [0, 1, 2].map(|ordinal| RaftId::new(1, ordinal));
-        let members = ConfState { voters: ids.map(|it| it.0).into(), ..ConfState::default() };
-        let position = Position { index: 1, term: 1, members };
-        let mut consensus = Consensus::start(ids[0], 10 * TICK, position, (3, raft::INVALID_ID));
-        consensus.tick(10, 1);
+        let mut consensus = start(0, 3);
+        consensus.tick(10, Duration::ZERO);
         for term in [3, 4] {
-            let (msg_type, from, to) = (MessageType::MsgRequestPreVoteResponse, ids[1].0, ids[0].0);
-            consensus.step(Message { msg_type, from, to, term, ..Message::default() });
+            let (msg_type, from, to) = (MessageType::MsgRequestPreVoteResponse, 2, 1);
+            let grant = Message { msg_type, from, to, term, ..Message::default() };
+            consensus.step(grant, Position::default());
             assert_eq!(consensus.term(), term);
         }
     }

@@ -1,15 +1,15 @@
-//! Copies of the table, for a replica that has none or has fallen behind the leader's log.
+//! Copies of the table. Each becomes its taker's snapshot, and its table too if that has fallen behind.
 //!
 //! The taker fetches one bounded piece at a time. The donor applies nothing meanwhile, so its table
-//! stays as it was. It still votes and takes entries, so commits go on.
+//! stays as it was. It still votes and takes entries, so commits go on. A follower that compacts its log
+//! is its own donor, and a leader's is a follower.
 
 use std::time::Duration;
 
-use baton_protocol::table::TableId;
-
-use super::messages::{Copying, Fetch, Piece, Position, RaftId};
+use super::messages::{Copying, Fetch, History, Piece};
 use super::peers::{LOG_KEPT_FOR, Peers};
-use crate::{CHUNK_RECORDS_MAX, Cursor, Table};
+use crate::disk::Position;
+use crate::{Cursor, Table};
 
 /// The first piece is small. If it has not come by then, the next donor is asked.
 const NEXT_DONOR_AFTER: Duration = Duration::from_millis(50);
@@ -24,13 +24,14 @@ const PATIENCE_MIN: Duration = Duration::from_secs(1);
 /// Pieces grow while they add less than this to a round trip, and shrink if they add over twice as much.
 /// Hellos and heartbeats wait behind them.
 const PIECE_TIME: Duration = Duration::from_millis(40);
-const PIECE_RECORDS_MIN: u32 = 32;
+const PIECE_BYTES_MIN: u32 = 4 << 10;
+const PIECE_BYTES_MAX: u32 = 256 << 10;
 
 /// The donor's side: for whom it holds its table still.
 pub(super) struct Giving {
     pub position: Position,
     /// Each with how much longer it is waited for, unless its hellos say that it is taking this copy.
-    takers: Vec<(RaftId, Duration)>,
+    takers: Vec<(usize, Duration)>,
 }
 
 impl Giving {
@@ -39,14 +40,14 @@ impl Giving {
     }
 
     /// Notes that `taker` is being sent that piece.
-    pub fn note(&mut self, taker: RaftId, piece: &Piece) {
-        self.takers.retain(|(id, _)| *id != taker);
-        self.takers.push((taker, piece.next.map_or(Duration::ZERO, |_| PATIENCE_MIN)));
+    pub fn note(&mut self, taker: usize, piece: &Piece) {
+        self.takers.retain(|&(ordinal, _)| ordinal != taker);
+        self.takers.extend(piece.next.map(|_| (taker, PATIENCE_MIN)));
     }
 
-    pub fn pass(&mut self, time: Duration, is_taking: impl Fn(RaftId) -> bool) {
+    pub fn pass(&mut self, time: Duration, is_taking: impl Fn(usize) -> bool) {
         self.takers.iter_mut().for_each(|(_, wait)| *wait = wait.saturating_sub(time));
-        self.takers.retain(|&(id, wait)| !wait.is_zero() || is_taking(id));
+        self.takers.retain(|&(ordinal, wait)| !wait.is_zero() || is_taking(ordinal));
     }
 
     pub fn is_over(&self) -> bool {
@@ -57,7 +58,7 @@ impl Giving {
 /// The taker's side.
 #[derive(Default)]
 pub(super) struct Taking {
-    partial: Option<Partial>,
+    pub copy: Option<TableCopy>,
     /// Donors are asked in turn, until one answers.
     fetches_sent: usize,
     retry_in: Duration,
@@ -65,123 +66,109 @@ pub(super) struct Taking {
     spent: Duration,
 }
 
-struct Partial {
-    copy: TableCopy,
-    donor: RaftId,
-    cursor: Cursor,
+/// The table as it was at `position`, as far as it has come.
+pub(super) struct TableCopy {
+    pub history: History,
+    pub position: Position,
+    /// None if the taker's own log reaches that far, so that only its disk needs the copy.
+    pub table: Option<Table>,
+    pub donor: usize,
+    /// Where the next piece begins. None once it is whole.
+    pub cursor: Option<Cursor>,
     /// The time since the last piece, and the part of it in which a donor was in touch.
     silence: Duration,
     waited: Duration,
     /// The least time that a piece has taken.
     round_trip: Duration,
-    piece_records: u32,
-}
-
-/// The table as it was at `position`, from a donor in `term`.
-pub(super) struct TableCopy {
-    pub table: Table,
-    pub position: Position,
-    pub term: u64,
-}
-
-pub(super) enum Progress {
-    Ignored,
-    Next(Fetch),
-    Whole(Box<TableCopy>),
+    piece_bytes: u32,
 }
 
 impl Taking {
+    /// The copy of which it still lacks a part.
     pub fn copying(&self) -> Option<Copying> {
-        self.partial.as_ref().map(Partial::copying)
+        self.copy.as_ref().filter(|it| it.cursor.is_some()).map(TableCopy::copying)
     }
 
-    pub fn pass(&mut self, time: Duration, peers: &Peers) {
-        self.partial.take_if(|partial| {
-            let copying = partial.copying();
-            partial.silence += time;
-            if peers.of(copying.table).any(|(_, it)| it.can_give) {
-                partial.waited += time;
-            }
-            peers.show_copy_gone(copying)
-                || partial.waited > self.spent.max(PATIENCE_MIN)
-                || partial.silence > LOG_KEPT_FOR
-        });
-        if self.partial.as_ref().is_none_or(|it| peers.hears(it.donor.ordinal())) {
+    /// Lets that much time pass, and says whether to give the copy up.
+    pub fn is_hopeless(&mut self, time: Duration, me: usize, peers: &Peers) -> bool {
+        if self.copying().is_none_or(|it| peers.hears(it.donor)) {
             self.retry_in = self.retry_in.saturating_sub(time);
         }
+        let Some(copy) = self.copy.as_mut().filter(|it| it.cursor.is_some()) else { return false };
+        copy.silence += time;
+        if copy.donor == me || peers.of(copy.history).any(|(_, it)| it.can_give) {
+            copy.waited += time;
+        }
+        peers.show_copy_gone(copy.copying())
+            || copy.waited > self.spent.max(PATIENCE_MIN)
+            || copy.silence > LOG_KEPT_FOR
     }
 
-    /// Whom to ask now, and for what.
-    pub fn ask(&mut self, donors: &[(RaftId, TableId)]) -> Option<(RaftId, Fetch)> {
-        if !self.retry_in.is_zero() {
-            return None;
-        }
-        if let Some(partial) = &self.partial {
-            self.retry_in = RETRY_AFTER;
-            return Some((partial.donor, partial.fetch()));
-        }
-        let (donor, table) = donors[self.fetches_sent.checked_rem(donors.len())?];
-        (self.fetches_sent, self.retry_in) = (self.fetches_sent + 1, NEXT_DONOR_AFTER);
-        Some((donor, Fetch { table, cursor: Cursor::default(), records_max: None }))
+    /// Whether it is time to ask for a piece.
+    pub fn is_due(&self) -> bool {
+        self.retry_in.is_zero() && self.copy.as_ref().is_none_or(|it| it.cursor.is_some())
     }
 
-    pub fn take(&mut self, donor: RaftId, piece: Piece) -> Progress {
-        let Piece { table, position, term, cursor, next, chunk } = piece;
-        let copying = Copying { donor, table, index: position.index };
-        let mut partial =
-            match self.partial.take_if(|it| (it.copying(), it.cursor) == (copying, cursor)) {
-                Some(mut partial) => {
-                    self.spent += partial.silence;
-                    partial.fit_pieces_to_link();
-                    partial
-                }
-                None if cursor == Cursor::default() && self.partial.is_none() => {
-                    Partial::new(donor, TableCopy { table: Table::new(table), position, term })
-                }
-                None => return Progress::Ignored,
-            };
-        partial.copy.table.absorb(chunk);
-        let Some(cursor) = next else { return Progress::Whole(Box::new(partial.copy)) };
-        (partial.cursor, partial.silence, partial.waited) =
-            (cursor, Duration::ZERO, Duration::ZERO);
-        self.retry_in = RETRY_AFTER;
-        Progress::Next(self.partial.insert(partial).fetch())
+    /// Whom to ask, and for what. `donors` matter only while it has no copy.
+    pub fn ask(&mut self, me: usize, donors: &[usize]) -> Option<(usize, Fetch)> {
+        let (donor, cursor, bytes, retry_in) = match &self.copy {
+            Some(copy) => (copy.donor, copy.cursor?, copy.piece_bytes, RETRY_AFTER),
+            None => {
+                let donor = donors[self.fetches_sent.checked_rem(donors.len())?];
+                self.fetches_sent += 1;
+                (donor, Cursor::default(), PIECE_BYTES_MIN, NEXT_DONOR_AFTER)
+            }
+        };
+        self.retry_in = retry_in;
+        Some((donor, Fetch { cursor, bytes: if donor == me { PIECE_BYTES_MAX } else { bytes } }))
+    }
+
+    /// Moves on past that piece, and returns its copy. None unless it is the next.
+    pub fn take(&mut self, donor: usize, piece: &Piece) -> Option<&mut TableCopy> {
+        let its = (donor, piece.position, Some(piece.cursor));
+        let copy = self.copy.as_mut().filter(|it| (it.donor, it.position, it.cursor) == its)?;
+        self.spent += copy.silence;
+        if piece.cursor != Cursor::default() {
+            copy.fit_pieces_to_link();
+        }
+        (copy.cursor, copy.silence, copy.waited) = (piece.next, Duration::ZERO, Duration::ZERO);
+        self.retry_in = Duration::ZERO;
+        Some(copy)
+    }
+
+    /// Gives up the copy. The next may be waited for longer.
+    pub fn abandon(&mut self) {
+        (self.copy, self.retry_in) = (None, NEXT_DONOR_AFTER);
     }
 }
 
-impl Partial {
-    fn new(donor: RaftId, copy: TableCopy) -> Self {
+impl TableCopy {
+    pub fn new(history: History, position: Position, table: Option<Table>, donor: usize) -> Self {
         Self {
-            copy,
+            history,
+            position,
+            table,
             donor,
-            cursor: Cursor::default(),
+            cursor: Some(Cursor::default()),
             silence: Duration::ZERO,
             waited: Duration::ZERO,
             round_trip: Duration::MAX,
-            piece_records: PIECE_RECORDS_MIN,
+            piece_bytes: PIECE_BYTES_MIN,
         }
     }
 
-    fn copying(&self) -> Copying {
-        Copying { donor: self.donor, table: self.copy.table.id(), index: self.copy.position.index }
-    }
-
-    fn fetch(&self) -> Fetch {
-        Fetch {
-            table: self.copy.table.id(),
-            cursor: self.cursor,
-            records_max: Some(self.piece_records),
-        }
+    pub fn copying(&self) -> Copying {
+        Copying { donor: self.donor, index: self.position.index }
     }
 
     /// Call it when a piece has come.
     fn fit_pieces_to_link(&mut self) {
         self.round_trip = self.round_trip.min(self.silence);
-        let records = match self.silence - self.round_trip {
-            time if time < PIECE_TIME => self.piece_records * 2,
-            time if time > PIECE_TIME * 2 => self.piece_records / 2,
-            _ => self.piece_records,
+        let bytes = match self.silence - self.round_trip {
+            time if time < PIECE_TIME => self.piece_bytes * 2,
+            time if time > PIECE_TIME * 2 => self.piece_bytes / 2,
+            _ => self.piece_bytes,
         };
-        self.piece_records = records.clamp(PIECE_RECORDS_MIN, CHUNK_RECORDS_MAX);
+        self.piece_bytes = bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX);
     }
 }

@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_protocol::table::{Leader, Standing};
-use raft::prelude::{ConfState, EntryType};
+use baton_protocol::table::Leader;
+use minicbor::bytes::ByteVec;
 
 use super::Settings;
 use super::consensus::Consensus;
-use super::copy::{Giving, TableCopy};
-use super::messages::{Copying, Fetch, Piece, RaftId, Report, names};
+use super::copy::Giving;
+use super::messages::{Copying, Fetch, History, Piece, Report};
 use super::peers::Peers;
-use crate::{CHUNK_RECORDS_MAX, Entry, Service, Table};
+use crate::disk::Position;
+use crate::{Entry, Service, Table};
 
 /// A backlog is applied this much at a time, so that heartbeats are answered in between.
 const APPLY_BYTES_MAX: usize = 128 << 10;
@@ -25,76 +26,95 @@ const STALLED_AFTER: Duration = Duration::from_millis(200);
 /// A replica that has seen no commit for so long, or has been behind with them, is not ready.
 const UNREADY_AFTER: Duration = Duration::from_secs(1);
 
+/// A disk lags if a sync takes so long, and so many times as long as on the others'.
+const LAGGING_SYNC_TIME_MIN: Duration = Duration::from_millis(250);
+const LAGGING_FACTOR: u32 = 3;
+
 const ADVICE: &str = "the log is of a much later release: upgrade one at a time";
 
 pub(super) struct Member {
-    pub id: RaftId,
     pub consensus: Consensus,
     pub table: Table,
     /// The last entry that the table has.
     applied: u64,
-    /// The entries that it has written and not yet applied, by index and term, to save decoding them.
-    proposed: VecDeque<((u64, u64), Entry)>,
-    /// The table's last entry in the log, by index and term, and when it came.
-    last_logged: ((u64, u64), Duration),
+    /// The entries that it has written and not yet applied, to save decoding them.
+    proposed: VecDeque<(Position, Entry)>,
     giving: Option<Giving>,
     /// The last committed entry as of the last tick, and for how long it has been that.
     last_commit: (u64, Duration),
     /// For how long it has not been [up to date](Self::is_up_to_date).
     behind_for: Duration,
+    /// How long a sync takes on the disks that a commit needs.
+    sync_time: Duration,
+    is_disk_lagging: bool,
+}
+
+/// What a member needs to know of the rest of its replica at a tick.
+pub(super) struct Surroundings<'a> {
+    pub settings: &'a Settings,
+    pub history: History,
+    pub peers: &'a Peers,
+    pub own_sync_time: Duration,
+    /// The copy that this replica is taking.
+    pub copying: Option<Copying>,
 }
 
 impl Member {
-    /// Starts from a copy, with the term and the vote of `ballot`.
-    pub fn new(id: RaftId, settings: &Settings, copy: TableCopy, ballot: (u64, u64)) -> Self {
-        let applied = copy.position.index;
+    /// `table` has the entries up to where the log begins.
+    pub fn new(table: Table, consensus: Consensus) -> Self {
         Self {
-            id,
-            consensus: Consensus::start(id, settings.election_timeout, copy.position, ballot),
-            table: copy.table,
-            applied,
+            applied: consensus.first_index() - 1,
+            last_commit: (consensus.committed(), Duration::MAX),
+            consensus,
+            table,
             proposed: VecDeque::new(),
-            last_logged: ((0, 0), Duration::ZERO),
             giving: None,
-            last_commit: (applied, Duration::MAX),
             behind_for: Duration::MAX,
+            sync_time: Duration::ZERO,
+            is_disk_lagging: false,
         }
-    }
-
-    pub fn members(&self) -> &ConfState {
-        self.consensus.members()
     }
 
     pub fn applied(&self) -> u64 {
         self.applied
     }
 
+    pub fn sync_time(&self) -> Duration {
+        self.sync_time
+    }
+
+    pub fn is_disk_lagging(&self) -> bool {
+        self.is_disk_lagging
+    }
+
     /// What gateways are told.
-    pub fn standing(&self) -> Standing {
-        let leader = match self.consensus.leader() {
-            Some(id) if id == self.id => Leader::Me,
-            // While it gives a copy it answers nothing, so gateways had better ask another.
-            Some(_) if self.giving.is_none() => Leader::Other,
+    pub fn leader(&self) -> Leader {
+        let is_held_back = self.giving.is_some() && self.applied < self.consensus.committed();
+        match self.consensus.leader() {
+            _ if self.consensus.is_leader() => Leader::Me,
+            // It would answer late, so gateways had better ask another.
+            Some(_) if !is_held_back && !self.is_disk_lagging => Leader::Other,
             _ => Leader::Unknown,
-        };
-        Standing { table: self.table.id(), term: self.consensus.term(), leader }
+        }
     }
 
     /// What other replicas are told.
-    pub fn report(&self, is_draining: bool) -> Report {
+    pub fn report(&self, would_lead: bool) -> Report {
         Report {
-            table: self.table.id(),
-            members: self.members().clone(),
             first_index: self.consensus.first_index(),
             applied: self.applied,
             is_leader: self.consensus.is_leader(),
             can_give: self.can_give(),
-            can_lead: self.is_up_to_date() && !is_draining,
+            can_lead: would_lead && self.is_fit_to_lead(),
         }
     }
 
+    pub fn is_fit_to_lead(&self) -> bool {
+        self.is_up_to_date() && !self.is_disk_lagging
+    }
+
     /// Whether its table follows the log. If it does not, gateways would wait for it as their leader.
-    pub fn is_up_to_date(&self) -> bool {
+    fn is_up_to_date(&self) -> bool {
         self.giving.is_none() && self.applied == self.consensus.committed()
     }
 
@@ -103,118 +123,115 @@ impl Member {
     }
 
     pub fn readiness(&self) -> Result<(), &'static str> {
-        let ConfState { voters, voters_outgoing, .. } = self.members();
-        let is_old = voters_outgoing.is_empty() || voters_outgoing.contains(&self.id.0);
-        if self.last_commit.1 >= UNREADY_AFTER {
-            Err("it sees no commits: check that a majority of --ids run, and can reach each other")
-        } else if !voters.contains(&self.id.0) || !is_old {
-            Err("it is catching up, and is not yet a voter")
+        if self.is_disk_lagging {
+            Err("its disk hangs, or is far slower than the others': check or replace it")
+        } else if self.last_commit.1 >= UNREADY_AFTER + 3 * self.sync_time.min(UNREADY_AFTER) {
+            Err("it sees no commits: check that a majority of --ids run, can reach each other, and \
+                 can write to their disks")
         } else if self.behind_for >= UNREADY_AFTER {
-            Err("it is giving a copy of the table, or catching up after one, and could not lead")
+            Err("it is writing or giving a snapshot, or catching up after one, and could not lead")
         } else {
             Ok(())
         }
     }
 
-    /// Whether the leader's log begins too late for this replica. If so, with which entry.
-    pub fn is_left_behind(&self, peers: &Peers) -> Option<u64> {
-        let leaders = peers.of(self.table.id()).filter(|(_, it)| it.is_leader);
-        let first_index = leaders.map(|(_, it)| it.first_index).max();
-        first_index.filter(|&first| first > self.consensus.committed() + 1)
-    }
-
-    pub fn tick(&mut self, time: Duration, peers: &Peers, settings: &Settings) {
-        let (table, committed) = (self.table.id(), self.consensus.committed());
-        self.last_commit = match self.last_commit {
-            (index, since) if index == committed => (index, since.saturating_add(time)),
-            _ => (committed, Duration::ZERO),
+    pub fn tick(&mut self, time: Duration, surroundings: &Surroundings<'_>) {
+        let &Surroundings { settings, history, peers, own_sync_time, copying } = surroundings;
+        let committed = self.consensus.committed();
+        if self.last_commit.0 != committed {
+            self.last_commit = (committed, Duration::ZERO);
+            self.consensus.timeouts.note_commit();
+        } else {
+            self.last_commit.1 = self.last_commit.1.saturating_add(time);
+            if peers.is_majority(1 + peers.voters(history).count()) {
+                self.consensus.timeouts.note_stillness(time);
+            }
+        }
+        self.behind_for = match self.is_up_to_date() {
+            true => Duration::ZERO,
+            false => self.behind_for.saturating_add(time),
         };
-        let is_following = self.is_up_to_date() && self.members().voters.contains(&self.id.0);
-        self.behind_for =
-            if is_following { Duration::ZERO } else { self.behind_for.saturating_add(time) };
-        peers.eligible_for(table).for_each(|id| self.consensus.admit(id));
-        peers.of(table).for_each(|(id, it)| self.consensus.resume(id, it.applied));
+        self.sync_time = peers.sync_time(own_sync_time);
+        self.is_disk_lagging = own_sync_time > LAGGING_SYNC_TIME_MIN
+            && own_sync_time > LAGGING_FACTOR * peers.others_sync_time()
+            && peers.in_touch().next().is_some();
+        peers.of(history).for_each(|(ordinal, it)| self.consensus.resume(ordinal, it.applied));
 
-        let least = peers.least_applied(table).unwrap_or(self.applied).min(self.applied);
-        let log_bytes_max =
-            settings.log_bytes_max + settings.log_bytes_per_record * self.table.records() as usize;
-        let log = self.consensus.log_mut();
-        log.trim(least.saturating_sub(SPARE_ENTRIES), self.applied, log_bytes_max);
-        let is_log_full = log.bytes() > log_bytes_max;
-        let is_needed = self.consensus.is_leader() && self.applied < committed;
+        let wanted = peers.least_applied().into_iter().chain(copying.map(|it| it.index));
+        let unwanted = wanted.fold(self.applied, u64::min).saturating_sub(SPARE_ENTRIES);
+        let log_bytes_max = settings.log_bytes_max + self.table.used_bytes() as usize;
+        self.consensus.trim(unwanted, self.applied, log_bytes_max);
+        let is_log_full = self.consensus.log().bytes() > log_bytes_max;
+        let must_apply = (self.consensus.is_leader() || is_log_full) && self.applied < committed;
         self.giving.take_if(|giving| {
-            let copying = Copying { donor: self.id, table, index: giving.position.index };
-            giving.pass(time, |taker| peers.is_taking(taker, copying));
-            giving.is_over() || is_needed || (is_log_full && self.applied < committed)
+            let its = Copying { donor: settings.ordinal, index: giving.position.index };
+            giving.pass(time, |taker| peers.is_taking(taker, its));
+            copying != Some(its) && (giving.is_over() || must_apply)
         });
     }
 
     pub fn propose(&mut self, entry: Entry) {
         let place = self.consensus.propose(minicbor::to_vec(&entry).expect("it is plain data"));
         // Those of an earlier term may have been overwritten.
-        while self.proposed.pop_back_if(|(earlier, _)| earlier.0 >= place.0).is_some() {}
+        while self.proposed.pop_back_if(|(earlier, _)| earlier.index >= place.index).is_some() {}
         self.proposed.push_back((place, entry));
     }
 
     /// Applies some of the committed entries, unless it is giving a copy.
-    pub fn apply(&mut self, now: Duration, service: &mut Service) {
-        let (logged_by, mut bytes) = (self.note_logged(now), 0);
+    pub fn apply(&mut self, service: &mut Service) {
+        let mut bytes = 0;
         while self.has_work() && bytes < APPLY_BYTES_MAX {
             self.applied += 1;
             let entry = self.consensus.log().get(self.applied).expect("it is kept until applied");
             bytes += entry.data.len();
-            let own = self.proposed.pop_front_if(|((index, _), _)| *index <= entry.index);
-            let own = own.filter(|(place, _)| *place == (entry.index, entry.term));
-            if let Some(entry) = own.map(|(_, own)| own).or_else(|| decode(entry)) {
-                service.apply(logged_by, &mut self.table, entry).expect(ADVICE);
+            let own = self.proposed.pop_front_if(|(place, _)| place.index <= entry.index);
+            let own = own.filter(|(it, _)| (it.index, it.term) == (entry.index, entry.term));
+            // Raft's own entries are empty.
+            let data = Some(&entry.data).filter(|it| !it.is_empty());
+            let decode = || data.map(|it| minicbor::decode(it).expect(ADVICE));
+            if let Some(entry) = own.map(|(_, own)| own).or_else(decode) {
+                service.apply(&mut self.table, entry).expect(ADVICE);
             }
         }
-        let unapplied = (self.applied + 1..).map_while(|it| self.consensus.log().get(it));
-        service.count_interregnum(logged_by, &self.table, unapplied.filter_map(decode));
     }
 
-    /// By when all the entries that it has yet to apply had come. A lost leader's last may wait for a whole outage.
-    fn note_logged(&mut self, now: Duration) -> Duration {
-        let indexes = (self.applied + 1..=self.consensus.last_index()).rev();
-        let last =
-            indexes.filter_map(|it| self.consensus.log().get(it)).find(|it| is_the_tables(it));
-        if let Some(place) = last.map(|it| (it.index, it.term))
-            && place != self.last_logged.0
-        {
-            self.last_logged = (place, now);
-        }
-        self.last_logged.1
-    }
-
-    /// The piece that `taker` asks for, if this replica can give it.
-    pub fn give(&mut self, taker: RaftId, fetch: Fetch) -> Option<Piece> {
-        let Fetch { table, cursor, records_max } = fetch;
-        let position = match &self.giving {
-            Some(giving) => giving.position.clone(),
-            None if self.can_give() => self.consensus.position().clone(),
-            None => return None,
-        };
-        if table != self.table.id() || !names(&position.members, taker) {
-            return None;
-        }
-        let (chunk, next) = self.table.chunk(cursor, records_max.unwrap_or(CHUNK_RECORDS_MAX));
-        let term = self.consensus.term();
-        let giving = self.giving.get_or_insert_with(|| Giving::new(position.clone()));
-        let piece = Piece { table, position, term, cursor, next, chunk };
-        giving.note(taker, &piece);
+    /// The piece that another replica asks for, if this one can give it.
+    pub fn give(&mut self, taker: usize, fetch: Fetch) -> Option<Piece> {
+        let piece = (self.giving.is_some() || self.can_give()).then(|| self.piece(fetch))?;
+        self.giving.as_mut()?.note(taker, &piece);
         Some(piece)
     }
 
+    /// A piece of its table, which it then holds still.
+    pub fn piece(&mut self, Fetch { cursor, bytes }: Fetch) -> Piece {
+        let position = self.consensus.log().position(self.applied);
+        self.giving.get_or_insert_with(|| Giving::new(position));
+        piece_of(&self.table, position, Fetch { cursor, bytes })
+    }
+
+    /// Goes on applying, unless another replica is still taking a copy.
+    pub fn end_own_copy(&mut self) {
+        self.giving.take_if(|it| it.is_over());
+    }
+
     fn can_give(&self) -> bool {
-        !self.has_work() && (!self.consensus.is_leader() || self.last_commit.1 >= STALLED_AFTER)
+        let is_stalled = self.last_commit.1 >= STALLED_AFTER + 3 * self.sync_time;
+        !self.has_work() && (!self.consensus.is_leader() || is_stalled)
     }
 }
 
-/// None for one of Raft's own.
-fn is_the_tables(entry: &raft::prelude::Entry) -> bool {
-    entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty()
+pub(super) fn piece_of(table: &Table, position: Position, Fetch { cursor, bytes }: Fetch) -> Piece {
+    let (mut chunks, mut next, mut left) = (Vec::new(), Some(cursor), bytes as usize);
+    while let Some(cursor) = next.filter(|_| left > bytes as usize / 2) {
+        let chunk;
+        (chunk, next) = table.chunk(cursor, left);
+        let chunk = minicbor::to_vec(chunk).expect("it is plain data");
+        left = left.saturating_sub(chunk.len());
+        chunks.push(ByteVec::from(chunk));
+    }
+    Piece { position, cursor, next, chunks }
 }
 
-fn decode(entry: &raft::prelude::Entry) -> Option<Entry> {
-    is_the_tables(entry).then(|| minicbor::decode(&entry.data).expect(ADVICE))
+pub(super) fn absorb(table: &mut Table, chunk: &[u8]) {
+    table.absorb(minicbor::decode(chunk).expect(ADVICE));
 }

@@ -32,10 +32,13 @@ impl Pacing {
         self.hurries_for = self.hurries_for.saturating_sub(time);
     }
 
-    /// Call it at each heartbeat. What is still held for those that are members no more is dropped.
+    /// Call it at each heartbeat.
     pub fn set_spares(&mut self, spares: Vec<u64>) {
-        let earlier = std::mem::replace(&mut self.spares, spares);
-        self.held.retain(|it| earlier.contains(&it.to));
+        self.spares = spares;
+    }
+
+    pub fn retain(&mut self, keep: impl FnMut(&Message) -> bool) {
+        self.held.retain(keep);
     }
 
     /// Sends the message or holds it. Each follower gets its messages in order.

@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::table::TableId;
-use raft::prelude::ConfState;
-
-use super::messages::{Copying, Hello, RaftId, Report};
-use crate::table::{FIRST_RULES, RULES};
+use super::messages::{Copying, Hello, History, Report};
+use crate::disk::Stage;
+use crate::table::RULES;
 
 /// A replica that has been silent for longer is out of touch.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
@@ -15,150 +13,117 @@ const SILENCE_MAX: Duration = Duration::from_millis(300);
 pub(super) const LOG_KEPT_FOR: Duration = Duration::from_secs(15);
 
 pub(super) struct Peers {
-    me: RaftId,
+    me: usize,
     /// By ordinal. This replica's own place stays empty.
     heard: Vec<Option<Peer>>,
+    /// The time since this replica started.
+    age: Duration,
 }
 
-struct Peer {
-    id: RaftId,
-    hello: Hello,
+pub(super) struct Peer {
+    pub ordinal: usize,
+    pub history: Option<History>,
+    pub hello: Hello,
     silence: Duration,
 }
 
-/// What is known of a voter, or of the best majority of voters.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Presence {
-    /// Another process has its place, or it has entered another table.
-    Gone,
-    Silent,
-    /// By this replica, or by one that this one hears.
-    Heard,
-}
-
 impl Peers {
-    pub fn new(me: RaftId, replicas: usize) -> Self {
-        Self { me, heard: (0..replicas).map(|_| None).collect() }
+    pub fn new(me: usize, replicas: usize) -> Self {
+        Self { me, heard: (0..replicas).map(|_| None).collect(), age: Duration::ZERO }
     }
 
-    pub fn hear(&mut self, id: RaftId, hello: Hello) {
-        self.heard[id.ordinal()] = Some(Peer { id, hello, silence: Duration::ZERO });
+    pub fn hear(&mut self, ordinal: usize, history: Option<History>, hello: Hello) {
+        self.heard[ordinal] = Some(Peer { ordinal, history, hello, silence: Duration::ZERO });
     }
 
     pub fn pass(&mut self, time: Duration) {
+        self.age += time;
         self.heard.iter_mut().flatten().for_each(|peer| peer.silence += time);
     }
 
-    /// The process that last said hello from that place.
-    pub fn last_at(&self, ordinal: usize) -> Option<RaftId> {
-        self.heard[ordinal].as_ref().map(|peer| peer.id)
+    /// All that it has ever heard from.
+    pub fn all(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.heard.iter().flatten()
+    }
+
+    pub fn recent(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.all().filter(|peer| peer.silence <= SILENCE_MAX)
     }
 
     pub fn hears(&self, ordinal: usize) -> bool {
-        self.recent().any(|peer| peer.id.ordinal() == ordinal)
+        self.recent().any(|peer| peer.ordinal == ordinal)
     }
 
-    /// The replicas that this one has heard from lately.
-    pub fn heard(&self) -> Vec<RaftId> {
-        self.recent().map(|peer| peer.id).collect()
+    /// A bit for each of the [recent](Self::recent).
+    pub fn heard(&self) -> u8 {
+        self.recent().map(|peer| 1 << peer.ordinal).sum()
     }
 
     /// Those of them that hear this one too.
-    pub fn in_touch(&self) -> impl Iterator<Item = (RaftId, Option<&Report>)> + Clone {
-        let peers = self.recent().filter(|peer| peer.hello.hears.contains(&self.me));
-        peers.map(|peer| (peer.id, peer.hello.report.as_ref()))
+    pub fn in_touch(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.recent().filter(|peer| peer.hello.hears >> self.me & 1 == 1)
     }
 
-    /// Those of them that have a table.
-    pub fn members(&self) -> impl Iterator<Item = (RaftId, &Report)> + Clone {
-        self.in_touch().filter_map(|(id, report)| Some((id, report?)))
+    /// Those of them that have this history.
+    pub fn of(&self, history: History) -> impl Iterator<Item = (usize, Report)> + Clone {
+        let peers = self.in_touch().filter(move |peer| peer.history == Some(history));
+        peers.filter_map(|peer| Some((peer.ordinal, peer.hello.report?)))
     }
 
-    /// Those of them that have this table.
-    pub fn of(&self, table: TableId) -> impl Iterator<Item = (RaftId, &Report)> + Clone {
-        self.members().filter(move |(_, report)| report.table == table)
+    /// The ordinals of those of them that have rejoined.
+    pub fn voters(&self, history: History) -> impl Iterator<Item = usize> + Clone {
+        let has_rejoined = |it: &&Peer| it.hello.synced.is_some_and(|it| it.stage != Stage::Asking);
+        let peers = self.in_touch().filter(move |peer| peer.history == Some(history));
+        peers.filter(has_rejoined).map(|peer| peer.ordinal)
     }
 
-    /// Those of them that have this table, or could yet have it.
-    pub fn eligible_for(&self, table: TableId) -> impl Iterator<Item = RaftId> {
-        let is_eligible = move |it: Option<&Report>| it.is_none_or(|it| it.table == table);
-        self.in_touch().filter(move |(_, report)| is_eligible(*report)).map(|(id, _)| id)
+    pub fn is_majority(&self, count: usize) -> bool {
+        count > self.heard.len() / 2
     }
 
-    /// Whether this replica and those that are in touch are a majority.
-    pub fn has_majority(&self) -> bool {
-        self.is_majority(1 + self.in_touch().count())
+    /// How long a sync takes on the slowest disk that a commit needs.
+    pub fn sync_time(&self, own: Duration) -> Duration {
+        self.for_majority(own, |it| Some(it.sync_time), Ord::cmp)
     }
 
-    /// Whether this replica, which has no table, is one of a majority that has none.
-    ///
-    /// Their earlier processes are then gone, so no earlier table can commit anything new.
-    pub fn may_found(&self) -> bool {
-        let is_invited = self.members().any(|(_, it)| it.members.voters.contains(&self.me.0));
-        let is_forbidden = self.recent().any(|peer| peer.hello.forbids_founding == Some(true));
-        !is_invited && !is_forbidden && self.has_empty_majority()
+    /// How long one takes on the quicker half of the other replicas' disks.
+    pub fn others_sync_time(&self) -> Duration {
+        self.sync_time(Duration::ZERO)
     }
 
-    pub fn has_empty_majority(&self) -> bool {
-        self.is_majority(1 + self.empty().count())
+    /// How much a majority of the disks can hold.
+    pub fn capacity_bytes(&self, own: u64) -> u64 {
+        self.for_majority(own, |it| it.capacity_bytes, |one, other| other.cmp(one))
     }
 
-    /// Whether no replica that is in touch and has no table has a lower ordinal.
-    pub fn is_lowest_empty(&self) -> bool {
-        self.empty().all(|id| self.me.ordinal() < id.ordinal())
-    }
-
-    /// The voters of a new table. An ordinal with no empty process gets a voter that will never
-    /// exist, or fewer than a majority of ordinals could commit.
-    pub fn founders(&self, mut random: impl FnMut() -> u64) -> ConfState {
-        let voter = |ordinal| {
-            let present = self.empty().chain([self.me]).find(|id| id.ordinal() == ordinal);
-            present.unwrap_or_else(|| RaftId::new(random(), ordinal)).0
-        };
-        ConfState { voters: (0..self.heard.len()).map(voter).collect(), ..ConfState::default() }
-    }
-
-    /// What is known of the voters that the table needs for a commit.
-    pub fn majority_of(&self, table: TableId, members: &ConfState) -> Presence {
-        let halves = [&members.voters, &members.voters_outgoing];
-        let has_majority = |least: &Presence| {
-            let count = |it: &[u64]| {
-                it.iter().filter(|&&id| self.presence(table, RaftId(id)) >= *least).count()
-            };
-            halves.iter().all(|it| it.is_empty() || self.is_majority(count(it)))
-        };
-        [Presence::Heard, Presence::Silent].into_iter().find(has_majority).unwrap_or(Presence::Gone)
-    }
-
-    fn presence(&self, table: TableId, voter: RaftId) -> Presence {
-        let is_replaced = voter.ordinal() == self.me.ordinal() || self.hears(voter.ordinal());
-        match self.recent().find(|peer| peer.id == voter).map(|peer| &peer.hello.report) {
-            Some(Some(report)) if report.table != table => Presence::Gone,
-            Some(_) => Presence::Heard,
-            None if voter == self.me => Presence::Heard,
-            None if self.recent().any(|peer| peer.hello.hears.contains(&voter)) => Presence::Heard,
-            None if is_replaced => Presence::Gone,
-            None => Presence::Silent,
-        }
+    /// The last figure of the first majority in that order, or of as many as are in touch.
+    fn for_majority<T: Copy>(
+        &self,
+        own: T,
+        figure: impl Fn(&Hello) -> Option<T>,
+        order: impl Fn(&T, &T) -> std::cmp::Ordering,
+    ) -> T {
+        let mut figures = smallvec::SmallVec::<[T; super::REPLICAS_MAX]>::new();
+        figures.extend(self.in_touch().filter_map(|peer| figure(&peer.hello)).chain([own]));
+        figures.sort_unstable_by(order);
+        figures[(self.heard.len() / 2).min(figures.len() - 1)]
     }
 
     /// Whether the donor's last hello shows that it has that copy no more.
-    pub fn show_copy_gone(&self, Copying { donor, table, index }: Copying) -> bool {
-        let has_copy = |it: &Report| it.table == table && it.applied <= index;
-        let peer = self.heard[donor.ordinal()].as_ref();
-        peer.is_some_and(|it| it.id != donor || !it.hello.report.as_ref().is_some_and(has_copy))
+    pub fn show_copy_gone(&self, Copying { donor, index }: Copying) -> bool {
+        let has_copy = |it: Report| it.applied <= index;
+        self.heard[donor].as_ref().is_some_and(|it| !it.hello.report.is_some_and(has_copy))
     }
 
-    /// Whether that process last said that it is taking this copy.
-    pub fn is_taking(&self, taker: RaftId, copying: Copying) -> bool {
-        self.awaited().any(|peer| peer.id == taker && peer.hello.copying == Some(copying))
+    /// Whether that replica last said that it is taking this copy.
+    pub fn is_taking(&self, taker: usize, copying: Copying) -> bool {
+        self.awaited().any(|peer| peer.ordinal == taker && peer.hello.copying == Some(copying))
     }
 
-    /// The latest rules that every replica knows. One of an earlier release says hello before it is
-    /// admitted, so it meets no entry that it cannot apply.
+    /// The latest rules that every replica knows. One of an earlier release says hello before it
+    /// rejoins, so it meets no entry that it cannot apply.
     pub fn common_rules(&self) -> u32 {
-        let rules = self.heard.iter().flatten().map(|it| it.hello.rules.unwrap_or(FIRST_RULES));
-        rules.fold(RULES, u32::min)
+        self.all().map(|it| it.hello.rules).fold(RULES, u32::min)
     }
 
     /// Lately, since a place that is out of reach may have gone back to an earlier release.
@@ -166,30 +131,20 @@ impl Peers {
         1 + self.recent().count() == self.heard.len()
     }
 
-    /// The least that any replica of this table has applied, or will have once its copy is whole.
-    pub fn least_applied(&self, table: TableId) -> Option<u64> {
+    /// The least that any replica has applied, or will have once its copy is whole. Those that start
+    /// together are waited for.
+    pub fn least_applied(&self) -> Option<u64> {
         let applied = self.awaited().filter_map(|Peer { hello, .. }| {
-            let own = hello.report.as_ref().map(|it| (it.table, it.applied));
-            hello.copying.map(|it| (it.table, it.index)).or(own)
+            let own = hello.report.map(|it| it.applied);
+            hello.copying.map(|it| it.index).or(own)
         });
-        applied.filter(|&(its, _)| its == table).map(|(_, index)| index).min()
+        let awaits_others = self.age <= LOG_KEPT_FOR && 1 + self.all().count() < self.heard.len();
+        applied.chain(awaits_others.then_some(0)).min()
     }
 
     /// Those for which the log is kept.
     fn awaited(&self) -> impl Iterator<Item = &Peer> {
-        self.heard.iter().flatten().filter(|peer| peer.silence <= LOG_KEPT_FOR)
-    }
-
-    fn recent(&self) -> impl Iterator<Item = &Peer> + Clone {
-        self.heard.iter().flatten().filter(|peer| peer.silence <= SILENCE_MAX)
-    }
-
-    fn empty(&self) -> impl Iterator<Item = RaftId> + Clone {
-        self.in_touch().filter(|(_, report)| report.is_none()).map(|(id, _)| id)
-    }
-
-    fn is_majority(&self, count: usize) -> bool {
-        count > self.heard.len() / 2
+        self.all().filter(|peer| peer.silence <= LOG_KEPT_FOR)
     }
 }
 
@@ -199,8 +154,8 @@ mod tests {
 
     #[test]
     fn an_old_hello_does_not_vouch_for_the_rules_that_its_place_knows() {
-        let mut peers = Peers::new(RaftId::new(1, 0), 2);
-        peers.hear(RaftId::new(1, 1), Hello { rules: Some(RULES), ..Hello::default() });
+        let mut peers = Peers::new(0, 2);
+        peers.hear(1, None, Hello { rules: RULES, ..Hello::default() });
         assert!(peers.has_heard_all());
         peers.pass(2 * SILENCE_MAX);
         assert!(!peers.has_heard_all());

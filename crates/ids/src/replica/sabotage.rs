@@ -1,24 +1,83 @@
-//! A planted mistake, to prove that the tests can fail. Only the `sabotage` feature builds it.
+//! Planted mistakes, to prove that the tests can fail. Only the `sabotage` feature builds them.
 
-use raft::prelude::{Message, MessageType};
+use super::messages::{Body, Hello, PeerMessage};
+use super::{Replica, Settings};
+use crate::disk::{Position, Refusal, Stage, State, Stored};
 
-use super::Replica;
-use super::messages::{Body, RaftId};
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    /// A replica trusts any disk that has a table.
+    PlainRaft,
+    /// It trusts its disk if the machine's memory has a proof, though of another disk.
+    TrustAnyProof,
+    /// It counts itself among those that have caught up, and so needs one answer less.
+    CountItself,
+    /// It takes the answer of one that is rejoining too for that of one that has caught up.
+    CountAnyAnswer,
+    /// It goes on counting what another said in an earlier life.
+    NoLives,
+    VoteForAnyLog,
+    KeepOldTerm,
+    /// Its disk says that a write is done before it has synced it.
+    NoSync,
+}
+
+impl Mistake {
+    pub(crate) fn start(
+        self,
+        settings: Settings,
+        seed: u64,
+        mut stored: Stored,
+        has_proof: bool,
+    ) -> Result<Replica, Refusal> {
+        if let Some(contents) = &mut stored.contents {
+            contents.is_proven |=
+                self == Self::PlainRaft || (self == Self::TrustAnyProof && has_proof);
+        }
+        Ok(Replica { mistake: Some(self), ..Replica::new(settings, seed, stored)? })
+    }
+}
 
 impl Replica {
-    /// Makes this replica vote for its ordinal's earlier processes, with none of their logs.
-    pub fn vote_before_catching_up(&mut self) {
-        self.votes_before_catching_up = true;
+    /// Makes its table break the rule of answers.
+    pub fn plant(&mut self, mistake: crate::RuleMistake) {
+        self.service.plant(mistake);
     }
 
-    pub(super) fn vote_if_sabotaged(&mut self, body: &Body) {
-        let Body::Raft(table, Message { msg_type, from, to, term, .. }) = *body else { return };
-        let is_election =
-            matches!(msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
-        if self.votes_before_catching_up && is_election && to != self.id.0 {
-            let msg_type = raft::vote_resp_msg_type(msg_type);
-            let vote = Message { msg_type, from: to, to: from, term, ..Message::default() };
-            self.send(RaftId(from), Body::Raft(table, vote));
+    /// Changes a message so that the replica makes its mistake.
+    pub(super) fn tamper(&mut self, mut message: PeerMessage) -> PeerMessage {
+        let (me, replicas) = (self.settings.ordinal, self.settings.replicas);
+        let has_rejoined = self.stage == Stage::CaughtUp;
+        match (self.mistake, &mut *message.body) {
+            (Some(Mistake::PlainRaft | Mistake::TrustAnyProof), _) if has_rejoined => {
+                self.lives[me] = self.lives[me].max(message.lives[me]);
+            }
+            (Some(Mistake::NoLives), body) => {
+                for ordinal in (0..replicas).filter(|&it| it != me) {
+                    // A leader that kept a follower's progress would be found out at once.
+                    if !self.member.as_ref().is_some_and(|it| it.consensus.is_leader()) {
+                        self.lives[ordinal] = self.lives[ordinal].max(message.lives[ordinal]);
+                    }
+                }
+                if matches!(body, Body::Raft(_)) {
+                    message.lives = self.lives;
+                }
+            }
+            (Some(mistake), Body::Hello(hello)) => {
+                let Some(answer) = &mut hello.synced else { return message };
+                match mistake {
+                    Mistake::CountAnyAnswer if !has_rejoined => answer.stage = Stage::CaughtUp,
+                    Mistake::VoteForAnyLog => answer.last = Position::default(),
+                    Mistake::KeepOldTerm => answer.term = 0,
+                    Mistake::CountItself if self.stage == Stage::Asking => {
+                        let synced = Some(State { term: 0, last: Position::default(), ..*answer });
+                        self.peers.hear(me, None, Hello { synced, rules: hello.rules, ..Hello::default() });
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
         }
+        message
     }
 }

@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-/// A commit that takes longer is slow. It is timed by ticks, and so a little short.
+/// A commit that takes longer, besides its wait for the disks, is slow. It is timed by ticks, and so a
+/// little short.
 const COMMIT_TIME_MAX: Duration = Duration::from_millis(60);
 
 /// A leader resigns once all of its commits have been slow for so long.
@@ -23,7 +24,12 @@ pub(super) struct Sluggishness {
 
 impl Sluggishness {
     /// Lets that much time pass. A leader gives the last entry of its log, and the last that is committed.
-    pub fn must_resign(&mut self, time: Duration, log_ends: Option<(u64, u64)>) -> bool {
+    pub fn must_resign(
+        &mut self,
+        time: Duration,
+        log_ends: Option<(u64, u64)>,
+        disk_wait: Duration,
+    ) -> bool {
         self.stays_for = self.stays_for.saturating_sub(time);
         let Some((last, committed)) = log_ends else {
             *self = Self { stays_for: self.stays_for, ..Self::default() };
@@ -35,7 +41,7 @@ impl Sluggishness {
             return false;
         }
         // One long wait may be a pause, after which all is well.
-        let counted = (*waited).min(TIMEOUT / 4);
+        let counted = waited.saturating_sub(disk_wait).min(TIMEOUT / 4);
         self.slow_for =
             if counted > COMMIT_TIME_MAX { self.slow_for + counted } else { Duration::ZERO };
         self.timed = (last, Duration::ZERO);

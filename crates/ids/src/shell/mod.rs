@@ -1,26 +1,29 @@
-//! A [`Replica`] on real sockets, and the links by which others reach it.
+//! A [`Replica`] on real sockets and a real disk, and the links by which others reach it.
 
 mod admin;
+mod founding;
 mod links;
 pub mod operator;
-mod rivals;
+mod writers;
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use baton_protocol::CallerId;
-use baton_protocol::table::{Call, Standing};
-use baton_runtime::{Connection, Driver, Link, Secret, Shell, net};
-use rand::TryRngCore;
-use rand::rngs::OsRng;
+use baton_protocol::table::{Call, Shard, Standing};
+use baton_runtime::{Connection, Driver, Link, Secret, Shell, Trouble, net};
 use tokio::net::TcpListener;
 
 use self::links::Dialler;
 pub use self::links::{LinkEvent, ReplicaLink, keep_link};
-use crate::replica::{Action, Found, Loss, PeerMessage, Replica, Settings};
+use self::writers::Writers;
+use crate::disk::Directory;
+use crate::replica::{Action, Directive, PeerMessage, Replica, Settings};
 
 /// A link to another replica is dialled again once its hellos have gone unanswered for so long.
 /// After a cut or a change of address, TCP would take seconds to notice.
@@ -29,85 +32,106 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// Other messages are answered this often, since on a slow link a hello may wait long behind them.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Troubles are looked for this often.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Options<'a> {
+    pub settings: Settings,
+    /// Of all replicas of all shards.
+    pub addresses: Arc<[String]>,
+    pub data_dir: &'a Path,
+    /// Where the [proof](crate::disk::Proof) is kept.
+    pub run_dir: &'a Path,
+    pub allow_faults: bool,
+}
+
 pub struct ReplicaShell {
     pub replica: Replica,
     settings: Settings,
+    writers: Writers,
+    allow_faults: bool,
     /// The links that it has dialled, by ordinal, each with the time of its last answer.
     peers: Vec<Option<(ReplicaLink, Duration)>>,
     /// The links of gateways and operators.
     callers: HashMap<CallerId, Link>,
     logged: Option<Standing>,
-    tables_given_up: u64,
+    other_table: Trouble,
+    small_disk: Trouble,
+    review_at: Duration,
 }
 
-/// Starts the replica whose address is `addresses[settings.ordinal]`. It must also be [served](serve).
+/// Reads the disk and starts the replica, which must also be [served](serve). The future resolves if a
+/// write fails, and the process must then end.
 pub fn start(
-    mut settings: Settings,
-    addresses: Arc<[String]>,
+    Options { settings, addresses, data_dir, run_dir, allow_faults }: Options<'_>,
     secret: &Secret,
-) -> io::Result<Driver<ReplicaShell>> {
-    if settings.replicas == 1 {
-        // It dials nobody, so only a warning can tell it of a longer list.
-        settings.extra_founding_delay = 2 * links::REDIAL_AFTER_REFUSAL;
+) -> io::Result<(Driver<ReplicaShell>, impl Future<Output = io::Error> + use<>)> {
+    let (directory, stored) = Directory::open(data_dir, run_dir)?;
+    if let Some(damage) = stored.damage() {
+        tracing::warn!("--data-dir {}: {damage}, so the disk counts as empty", data_dir.display());
     }
+    let replica = Replica::new(settings, rand::random(), stored).map_err(io::Error::other)?;
+    let (writers, threads) = Writers::new(directory);
     let driver = Driver::start(ReplicaShell {
-        replica: Replica::new(settings, seed()),
+        replica,
         settings,
-        peers: addresses.iter().map(|_| None).collect(),
+        writers,
+        allow_faults,
+        peers: (0..settings.replicas).map(|_| None).collect(),
         callers: HashMap::new(),
         logged: None,
-        tables_given_up: 0,
+        other_table: Trouble::default(),
+        small_disk: Trouble::default(),
+        review_at: Duration::ZERO,
     })?;
-    for ordinal in (0..addresses.len()).filter(|&it| it != settings.ordinal) {
+    let failure = threads.start(&driver)?;
+    for ordinal in (0..settings.replicas).filter(|&it| it != settings.ordinal) {
         let (addresses, secret, driver) = (addresses.clone(), secret.clone(), driver.clone());
-        tokio::spawn(rivals::ask_while_unheard(
-            addresses.clone(),
-            ordinal,
-            secret.clone(),
-            driver.clone(),
-        ));
         tokio::spawn(async move {
             let on_event = |event| {
                 let now = driver.now();
                 driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
             };
-            let on_dialled = |dialled: Result<(), &io::Error>| {
-                let error = dialled.err();
-                let found = error.map_or(Found::Replica, |it| links::found_by(it, addresses.len()));
-                driver.inspect(|shell| shell.replica.handle_found(ordinal, found));
-                if let (Found::OtherLength(_), Some(other)) =
-                    (found, error.and_then(links::other_identity))
-                    && driver.inspect(|shell| shell.replica.hears_its_voters())
-                {
-                    tokio::spawn(rivals::warn(addresses[ordinal].clone(), other, secret.clone()));
-                }
-            };
-            links::keep(Dialler::Replica, &addresses, ordinal, &secret, on_event, on_dialled).await;
+            let (me, its) = (Dialler::Replica(settings.shard.count), settings.place_in_list(ordinal));
+            links::keep(me, &addresses, its, &secret, on_event, |_| ()).await;
         });
     }
-    Ok(driver)
+    Ok((driver, failure))
 }
 
-/// From the kernel, since a process that is restored twice would draw the same number twice.
-fn seed() -> u64 {
-    OsRng.try_next_u64().expect("the kernel has random numbers")
+/// The places of that shard's replicas in the whole list.
+fn ordinals_of(shard: Shard, addresses: &[String]) -> Range<usize> {
+    let replicas = addresses.len() / usize::from(shard.count);
+    let first = usize::from(shard.index) * replicas;
+    first..first + replicas
 }
 
 /// Answers gateways, operators and the other replicas, for ever.
 pub async fn serve(listener: TcpListener, secret: Secret, driver: Driver<ReplicaShell>) {
-    let Settings { ordinal, replicas, .. } = driver.inspect(|shell| shell.settings);
+    let settings = driver.inspect(|shell| shell.settings);
+    let shards = settings.shard.count;
     let answer = move |mut connection| async move {
-        match Dialler::of(&mut connection).await {
-            Ok(Dialler::Replica) => answer_replica(connection, driver).await,
+        match Dialler::of(&mut connection, shards).await {
+            Ok(Dialler::Replica(_)) => answer_replica(connection, driver).await,
             Ok(Dialler::Client) => answer_client(connection, driver).await,
-            Ok(Dialler::Rival) => {
-                driver.post(|shell, _| shell.replica.handle_warning());
-                io::Error::other("a replica with another --ids has a table, and lists this one")
-            }
+            Ok(Dialler::Surveyor(_)) => answer_surveyor(connection, driver).await,
             Err(error) => error,
         }
     };
-    net::serve(listener, secret, links::purpose(ordinal, replicas), answer).await;
+    let listed = usize::from(shards) * settings.replicas;
+    let purpose = links::purpose(settings.place_in_list(settings.ordinal), listed);
+    net::serve(listener, secret, purpose, answer).await;
+}
+
+async fn answer_surveyor(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
+    let (link, pump) = Link::new();
+    let deliver = |directives: Vec<Option<Directive>>| {
+        link.send(&driver.with(|shell, _| {
+            directives.into_iter().flatten().for_each(|it| shell.replica.obey(it));
+            shell.replica.survey()
+        }));
+    };
+    pump.run(connection, deliver).await
 }
 
 async fn answer_replica(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
@@ -155,18 +179,10 @@ impl ReplicaShell {
         }
     }
 
-    /// Does what an exit and a restart would, and so needs no supervisor.
-    fn start_over(&mut self, loss: Loss) {
-        tracing::warn!("{loss}: this replica drops its copy");
-        self.replica.start_over(seed());
-        self.callers.clear();
-        self.tables_given_up += 1;
-    }
-
     fn log_changes(&mut self) {
         let standing = self.replica.standing();
         if standing != self.logged
-            && let Some(Standing { table, term, leader }) = standing
+            && let Some(Standing { table, term, leader, .. }) = standing
         {
             tracing::info!(%table, term, ?leader, "its table or its leader has changed");
         }
@@ -178,6 +194,10 @@ impl Shell for ReplicaShell {
     fn tick(&mut self, now: Duration) {
         for peer in &mut self.peers {
             peer.take_if(|(_, heard_at)| now > *heard_at + SILENCE_MAX);
+        }
+        if now >= self.review_at {
+            self.review_at = now + REVIEW_INTERVAL;
+            self.review_troubles();
         }
     }
 
@@ -194,10 +214,8 @@ impl Shell for ReplicaShell {
                         link.send(&reply);
                     }
                 }
+                Action::Write(write) => self.writers.submit(write),
             }
-        }
-        if let Some(loss) = self.replica.loss() {
-            self.start_over(loss);
         }
         self.log_changes();
         Some(self.replica.wake_at())

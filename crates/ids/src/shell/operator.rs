@@ -1,38 +1,42 @@
 //! An operator's calls to the ID table, for `baton ids confirm`, `baton retire` and `baton up`.
+//!
+//! Each takes the whole list of replicas.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::table::{Call, Leader, Order, Proposal, Reply, Status, TableId};
+use baton_protocol::table::{Call, Leader, Order, Proposal, Reply, Shard, Status, TableId};
 use baton_runtime::{Link, Secret};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+pub use super::founding::{Init, Trusted, init, trust};
 use super::links::Dialler;
 
-/// Time enough for replicas that have just been started to found a table.
-const TIMEOUT: Duration = Duration::from_secs(10);
+/// Time enough for replicas that have just been started to elect a leader.
+pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
 /// The table, as a replica that has a leader knows it.
-pub async fn status(addresses: &[String], secret: &Secret) -> io::Result<Status> {
+pub async fn status(addresses: &[String], shard: Shard, secret: &Secret) -> io::Result<Status> {
     let mut has_leader = false;
     let pick = move |reply| match reply {
         Reply::Standing(standing) => {
-            has_leader = standing.is_some_and(|it| it.leader != Leader::Unknown);
+            has_leader = standing.is_some_and(|it| it.shard == shard && it.leader != Leader::Unknown);
             None
         }
         Reply::Status(status) => has_leader.then_some(*status),
         _ => None,
     };
-    ask(addresses, secret, Call::Status, pick, "no replica has a table with a leader").await
+    ask(addresses, shard, secret, Call::Status, pick, "no replica has a table with a leader").await
 }
 
 /// Has that table, and no other, commit the order. Says whether it was carried out.
 pub async fn order(
     addresses: &[String],
+    shard: Shard,
     secret: &Secret,
     table: TableId,
     order: Order,
@@ -43,12 +47,13 @@ pub async fn order(
         _ => None,
     };
     let call = Call::Propose(table, Proposal::Order(number, order));
-    ask(addresses, secret, call, pick, &format!("table {table} did not commit the order")).await
+    ask(addresses, shard, secret, call, pick, &format!("table {table} did not commit the order")).await
 }
 
-/// Repeats a call to every replica, until `pick` takes a reply. Each link has a clone of `pick`.
+/// Repeats a call to every replica of the shard, until `pick` takes a reply. Each link has a clone of `pick`.
 async fn ask<T: Send + 'static>(
     addresses: &[String],
+    shard: Shard,
     secret: &Secret,
     call: Call,
     pick: impl FnMut(Reply) -> Option<T> + Clone + Send + 'static,
@@ -57,7 +62,8 @@ async fn ask<T: Send + 'static>(
     let (found, mut answers) = mpsc::channel(1);
     let causes = Arc::new(baton_runtime::Mutex::new(vec![None; addresses.len()]));
     let mut tasks = JoinSet::new();
-    for (ordinal, address) in addresses.iter().cloned().enumerate() {
+    for ordinal in super::ordinals_of(shard, addresses) {
+        let address = addresses[ordinal].clone();
         let (secret, addresses) = (secret.clone(), addresses.to_vec());
         let (call, mut pick) = (call.clone(), pick.clone());
         let (found, causes) = (found.clone(), causes.clone());
@@ -85,7 +91,7 @@ async fn ask<T: Send + 'static>(
     }
     timeout(TIMEOUT, answers.recv()).await.ok().flatten().ok_or_else(|| {
         let causes = String::from_iter(causes.lock().iter().flatten().cloned());
-        let advice = "check --ids, the cluster secret, and that a majority of the replicas run";
+        let advice = "check --ids, --shards, the cluster secret, and that a majority of the replicas run";
         io::Error::new(io::ErrorKind::TimedOut, format!("{failure}: {advice}{causes}"))
     })
 }

@@ -1,0 +1,192 @@
+//! Reads a disk's files back.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use raft::prelude::Entry;
+
+use super::frame::{self, Frame};
+use super::state::{Base, LogFrame, Snapshot};
+use super::{FORMAT, FileName, Kind, Position, Proof, State, Store};
+use crate::Table;
+
+/// What a replica finds on its disk when it starts.
+pub struct Stored {
+    pub(crate) store: Store,
+    /// None if it has no table.
+    pub(crate) contents: Option<Contents>,
+    damage: Option<Damage>,
+}
+
+pub(crate) struct Contents {
+    pub state: State,
+    /// Whether the machine's memory shows that the disk has all that the replica ever acknowledged.
+    pub is_proven: bool,
+    /// As it was at `position`.
+    pub table: Table,
+    pub position: Position,
+    pub entries: VecDeque<Entry>,
+    pub committed: u64,
+}
+
+/// Why a replica must not start. Its files are left as they are.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "its files have format {0}, and this release reads none after {FORMAT}: run the release \
+         that wrote them"
+    )]
+    LaterFormat(u32),
+    #[error("{0} is whole, but this release cannot read it ({1}): run the release that wrote it")]
+    Unreadable(FileName, minicbor::decode::Error),
+    #[error(
+        "it is the disk of {its}, and this replica has {mine}: give each replica its own disk, and \
+         the flags that its table was founded with"
+    )]
+    OtherPlace { its: String, mine: String },
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Damage {
+    #[error("{0} fails its checksum")]
+    In(FileName),
+    #[error("a part of the log is missing, or fails its checksum")]
+    Gap,
+}
+
+enum Fault {
+    Refusal(Refusal),
+    Damage(Damage),
+}
+
+impl From<Refusal> for Fault {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refusal(refusal)
+    }
+}
+
+type Files<'a> = BTreeMap<FileName, &'a [u8]>;
+
+impl Stored {
+    pub(super) fn read(files: &Files<'_>, proof: Option<Proof>) -> Result<Self, Refusal> {
+        match Self::read_whole(files, proof) {
+            Ok(stored) => Ok(stored),
+            Err(Fault::Damage(damage)) => Ok(Self::empty(files, Some(damage))),
+            Err(Fault::Refusal(refusal)) => Err(refusal),
+        }
+    }
+
+    /// Why the disk counts as empty, if it is damaged.
+    pub fn damage(&self) -> Option<String> {
+        self.damage.map(|it| it.to_string())
+    }
+
+    /// Whatever files there are will be removed.
+    fn empty(files: &Files<'_>, damage: Option<Damage>) -> Self {
+        let number = files.keys().next_back().map_or(0, |it| it.number) + 1;
+        let (tail, base) = (FileName { number, kind: Kind::Log }, Base { number, snapshot: None });
+        Self { store: Store::new(sizes(files), tail, base), contents: None, damage }
+    }
+
+    fn read_whole(files: &Files<'_>, proof: Option<Proof>) -> Result<Self, Fault> {
+        let mut log = log_frames(files)?;
+        let is_proof = |(_, frame): &(_, Frame<'_>)| Some(Proof(frame.checksum)) == proof;
+        // The process died before it kept the last frame's proof. So it told nobody of that frame,
+        // whose sync may have failed. Another machine would have written it in another life.
+        let unproven = match &log[..] {
+            [.., proven, last] if is_proof(proven) && is_one_life(proven, last)? => log.pop(),
+            _ => None,
+        };
+        let Some(last) = log.last() else {
+            let snapshot = files.keys().find(|it| it.kind == Kind::Snapshot);
+            return Ok(Self::empty(files, snapshot.map(|_| Damage::Gap)));
+        };
+        let LogFrame { state, base, committed, .. } = decode(last)?;
+        let Some((id, snapshot)) = state.table.zip(base.snapshot) else {
+            return Ok(Self::empty(files, None));
+        };
+        let mut table = Table::new(id);
+        let file = FileName { number: base.number, kind: Kind::Snapshot };
+        for frame in snapshot_frames(files, file, snapshot)? {
+            table.absorb(decode(&(file, frame))?);
+        }
+        let (position, mut entries) = (snapshot.position, VecDeque::new());
+        for frame in log.iter().filter(|(file, _)| file.number >= base.number) {
+            replay(position, &mut entries, decode(frame)?);
+        }
+        if entries.back().map_or(position, position_of) != state.last {
+            return Err(Fault::Damage(Damage::Gap));
+        }
+
+        // The next frame goes in the last file, in place of any that is torn or unproven.
+        let mut sizes = sizes(files);
+        let tail = *files.keys().rfind(|it| it.kind == Kind::Log).expect("it has a frame");
+        let end = Some(last).filter(|it| it.0 == tail).map_or(0, |it| it.1.end());
+        sizes.insert(tail, end);
+        let mut store = Store::new(sizes, tail, base);
+        store.has_unproven_frame = unproven.is_some();
+        let is_proven = is_proof(last);
+        let contents = Contents { state, is_proven, table, position, entries, committed };
+        Ok(Self { store, contents: Some(contents), damage: None })
+    }
+}
+
+fn sizes(files: &Files<'_>) -> BTreeMap<FileName, u64> {
+    files.iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect()
+}
+
+fn log_frames<'a>(files: &Files<'a>) -> Result<Vec<(FileName, Frame<'a>)>, Fault> {
+    let mut log = Vec::new();
+    for (&file, bytes) in files.iter().filter(|(file, _)| file.kind == Kind::Log) {
+        let frames = frame::all(file, bytes)?;
+        if frame::is_any_after(file, bytes, frames.last().map_or(0, Frame::end)) {
+            return Err(Fault::Damage(Damage::In(file)));
+        }
+        log.extend(frames.into_iter().map(|frame| (file, frame)));
+    }
+    Ok(log)
+}
+
+fn snapshot_frames<'a>(
+    files: &Files<'a>,
+    file: FileName,
+    expected: Snapshot,
+) -> Result<Vec<Frame<'a>>, Fault> {
+    let frames = frame::all(file, files.get(&file).copied().unwrap_or_default())?;
+    let mut found = Snapshot::at(expected.position);
+    frames.iter().for_each(|it| found.add(it.end(), it.checksum));
+    if found == expected { Ok(frames) } else { Err(Fault::Damage(Damage::In(file))) }
+}
+
+fn decode<'a, T: minicbor::Decode<'a, ()>>(
+    (file, frame): &(FileName, Frame<'a>),
+) -> Result<T, Refusal> {
+    minicbor::decode(frame.payload).map_err(|error| Refusal::Unreadable(*file, error))
+}
+
+fn is_one_life(
+    one: &(FileName, Frame<'_>),
+    other: &(FileName, Frame<'_>),
+) -> Result<bool, Refusal> {
+    let life = |frame| decode(frame).map(|LogFrame { state, .. }| state.lives[state.place.ordinal]);
+    Ok(life(one)? == life(other)?)
+}
+
+/// Adds a frame's entries to those after the snapshot. One that does not follow them is of the log that
+/// a fetched snapshot has replaced.
+fn replay(snapshot: Position, log: &mut VecDeque<Entry>, frame: LogFrame<'_>) {
+    let mut entries = frame.entries();
+    let after = match snapshot.index.checked_sub(frame.after.index + 1) {
+        Some(skipped) => entries.nth(skipped as usize).as_ref().map(position_of),
+        None => Some(frame.after),
+    };
+    let kept = frame.after.index.saturating_sub(snapshot.index) as usize;
+    let last_kept = kept.checked_sub(1).map_or(Some(snapshot), |it| log.get(it).map(position_of));
+    if after.is_some() && after == last_kept {
+        log.truncate(kept);
+        log.extend(entries);
+    }
+}
+
+fn position_of(entry: &Entry) -> Position {
+    Position { term: entry.term, index: entry.index }
+}

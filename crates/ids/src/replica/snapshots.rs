@@ -1,0 +1,189 @@
+//! When a replica takes a [copy](super::copy), from whom, and how that becomes its snapshot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_protocol::table::TableId;
+
+use super::consensus::Consensus;
+use super::copy::{TableCopy, Taking};
+use super::member::{self, Member};
+use super::messages::{Body, Fetch, History, Piece};
+use super::{Replica, Settings};
+use crate::disk::{Position, Store, Trust};
+use crate::{Cursor, Table};
+
+/// A table's first snapshot, which has no entry.
+pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
+
+/// The disk must hold two snapshots, and a log that is overdue for compaction. So the table may take
+/// only a quarter of it, and the log is compacted at an eighth.
+pub(super) const DISK_PER_TABLE: u64 = 4;
+const DISK_PER_LOG: u64 = 8;
+
+/// How badly a replica needs a new snapshot, to shorten its log and to be rid of old answers.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    None,
+    /// It waits for its turn, and pauses no leader.
+    Due,
+    Overdue,
+}
+
+impl Need {
+    /// Later ordinals wait a little longer, so that they take turns.
+    fn of(settings: &Settings, store: &Store, age: Duration) -> Self {
+        let log_bytes_max = (settings.compact_after_bytes.max(store.snapshot_bytes()))
+            .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
+        let by_size = store.log_bytes() as f64 / log_bytes_max as f64;
+        match by_size.max(2.0 * age.div_duration_f64(settings.purge_within)) {
+            1.8.. => Self::Overdue,
+            share if share >= 1.0 + settings.ordinal as f64 / 16.0 => Self::Due,
+            _ => Self::None,
+        }
+    }
+}
+
+impl Replica {
+    /// Gives up whatever it has, and founds that table. It does nothing if it has that one already.
+    pub fn found(&mut self, id: TableId) {
+        if self.survey().table == Some(id) {
+            return;
+        }
+        self.drop_table();
+        let (table, me) = (Table::new(id), self.settings.ordinal);
+        let fetch = Fetch { cursor: Cursor::default(), bytes: u32::MAX };
+        let piece = member::piece_of(&table, FOUNDING, fetch);
+        let history = History { table: id, trust: Trust::default() };
+        self.begin_copy(TableCopy::new(history, FOUNDING, Some(table), me));
+        self.take_piece(me, piece);
+    }
+
+    /// How large a table a majority of the disks can hold, and still compact.
+    pub(super) fn disk_room(&self) -> Option<u64> {
+        Some(self.peers.capacity_bytes(self.store.capacity_bytes()?) / DISK_PER_TABLE)
+    }
+
+    /// Asks for the next piece, if it needs one and its disk has room for it.
+    pub(super) fn fetch(&mut self, now: Duration) {
+        if !self.taking.is_due() || !self.store.takes_chunks() {
+            return;
+        }
+        let donors = if self.taking.copy.is_none() { self.donors(now) } else { Vec::new() };
+        let me = self.settings.ordinal;
+        match (self.taking.ask(me, &donors), &mut self.member) {
+            (Some((donor, fetch)), Some(member)) if donor == me => {
+                let piece = member.piece(fetch);
+                self.handle_piece(now, me, self.history(), piece);
+                if let (None, Some(member)) = (self.taking.copying(), &mut self.member) {
+                    member.end_own_copy();
+                }
+            }
+            (Some((donor, fetch)), _) => self.send(donor, Body::Fetch(fetch)),
+            (None, _) => {}
+        }
+    }
+
+    /// The replicas that could give it a copy, if it needs one.
+    fn donors(&self, now: Duration) -> Vec<usize> {
+        let Some(history) = self.history().or_else(|| self.history_to_copy()) else {
+            return Vec::new();
+        };
+        let peers = self.peers.of(history);
+        let leaders = peers.clone().filter(|(_, it)| it.is_leader);
+        let leaders_first = leaders.map(|(_, it)| it.first_index).max().unwrap_or(0);
+        let reaching = |first| {
+            let able = peers.clone().filter(|(_, it)| it.can_give && it.applied + 1 >= first);
+            Vec::from_iter(able.map(|(ordinal, _)| ordinal))
+        };
+        let is_following = |it: &&Member| leaders_first <= it.consensus.committed() + 1;
+        let Some(member) = self.member.as_ref().filter(is_following) else {
+            return reaching(leaders_first);
+        };
+        let is_anothers_turn = self.peers.in_touch().any(|it| it.hello.copying.is_some());
+        match Need::of(&self.settings, &self.store, now.saturating_sub(self.snapshot_at)) {
+            Need::None => Vec::new(),
+            _ if member.has_work() => Vec::new(),
+            Need::Due if member.consensus.is_leader() && self.settings.replicas > 1 => {
+                reaching(member.consensus.first_index())
+            }
+            Need::Due if is_anothers_turn => Vec::new(),
+            Need::Due | Need::Overdue => vec![self.settings.ordinal],
+        }
+    }
+
+    pub(super) fn handle_piece(
+        &mut self,
+        now: Duration,
+        donor: usize,
+        history: Option<History>,
+        piece: Piece,
+    ) {
+        let is_first = piece.cursor == Cursor::default() && self.taking.copy.is_none();
+        if is_first && self.store.takes_chunks() {
+            let wanted = self.history().or_else(|| self.history_to_copy());
+            let Some(history) = history.filter(|&it| Some(it) == wanted) else { return };
+            let table = match self.keeps_log_after(piece.position) {
+                Ok(true) => None,
+                Ok(false) => Some(Table::new(history.table)),
+                Err(Outdated) => return,
+            };
+            self.begin_copy(TableCopy::new(history, piece.position, table, donor));
+            self.copy_began_at = now;
+        }
+        if self.taking.copy.as_ref().is_some_and(|it| Some(it.history) == history) {
+            self.take_piece(donor, piece);
+        }
+    }
+
+    fn begin_copy(&mut self, copy: TableCopy) {
+        self.store.begin_snapshot(copy.position);
+        self.taking.copy = Some(copy);
+    }
+
+    fn take_piece(&mut self, donor: usize, piece: Piece) {
+        let Some(copy) = self.taking.take(donor, &piece) else { return };
+        for chunk in &piece.chunks {
+            self.store.add_chunk(chunk);
+            copy.table.iter_mut().for_each(|table| member::absorb(table, chunk));
+        }
+    }
+
+    /// Whether its log has that entry. If so, what follows will be written again, beside the snapshot.
+    fn keeps_log_after(&mut self, position: Position) -> Result<bool, Outdated> {
+        let Some(Member { consensus, .. }) = &mut self.member else { return Ok(false) };
+        if !consensus.commit_to(position) {
+            return Ok(false);
+        }
+        consensus.log_mut().write_again_after(position.index).then_some(true).ok_or(Outdated)
+    }
+
+    pub(super) fn abandon_copy(&mut self) {
+        self.taking.abandon();
+        self.store.abandon_snapshot();
+    }
+
+    /// Goes on from the copy, once all of it is on the disk.
+    pub(super) fn finish_copy(&mut self) {
+        let is_synced = |it: &mut TableCopy| it.cursor.is_none() && self.store.has_synced_chunks();
+        let Some(copy) = self.taking.copy.take_if(is_synced) else { return };
+        let TableCopy { history, position, table, .. } = copy;
+        // Its log may have got that far meanwhile.
+        match table.map(|table| (table, self.keeps_log_after(position))) {
+            Some((_, Err(Outdated))) => return self.abandon_copy(),
+            Some((table, Ok(false))) => {
+                let ballot = self.member.as_ref().map(|it| it.consensus.ballot());
+                let ballot = ballot.unwrap_or_default().max((position.term, raft::INVALID_ID));
+                let log = (position, VecDeque::new());
+                let consensus = Consensus::start(&self.settings, log, position.index, ballot);
+                (self.member, self.trust) = (Some(Member::new(table, consensus)), history.trust);
+            }
+            Some((_, Ok(true))) | None => {}
+        }
+        self.store.end_snapshot();
+        (self.taking, self.snapshot_at) = (Taking::default(), self.copy_began_at);
+    }
+}
+
+/// A copy is from before the entries that a replica still has in memory.
+struct Outdated;
