@@ -1,7 +1,6 @@
 //! A bound on memory that tenants share, which one of them cannot use to push out another.
 //!
 //! Longest queue drop: what has to go is the oldest entry of the tenant that has the most bytes.
-//! Those that it has had spared go last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +9,8 @@ use baton_protocol::Tenant;
 pub(crate) struct Budget {
     bytes_max: usize,
     bytes: usize,
-    /// The bytes of each entry, by its tenant, whether it is spared, and its serial.
-    entries: BTreeMap<(Tenant, bool, u64), usize>,
+    /// The bytes of each entry, by its tenant and its serial.
+    entries: BTreeMap<(Tenant, u64), usize>,
     totals: BTreeMap<Tenant, usize>,
     by_total: BTreeSet<(usize, Tenant)>,
 }
@@ -29,22 +28,15 @@ impl Budget {
 
     pub(crate) fn charge(&mut self, tenant: Tenant, serial: u64, bytes: usize) {
         if bytes > 0 {
-            self.entries.insert((tenant, false, serial), bytes);
+            self.entries.insert((tenant, serial), bytes);
             self.bytes += bytes;
             self.change_total(tenant, |total| total + bytes);
         }
     }
 
-    pub(crate) fn spare(&mut self, tenant: Tenant, serial: u64) {
-        if let Some(bytes) = self.entries.remove(&(tenant, false, serial)) {
-            self.entries.insert((tenant, true, serial), bytes);
-        }
-    }
-
     /// Does nothing if the entry is not charged.
     pub(crate) fn refund(&mut self, tenant: Tenant, serial: u64) {
-        let mut remove = |is_spared| self.entries.remove(&(tenant, is_spared, serial));
-        if let Some(bytes) = remove(false).or_else(|| remove(true)) {
+        if let Some(bytes) = self.entries.remove(&(tenant, serial)) {
             self.bytes -= bytes;
             self.change_total(tenant, |total| total - bytes);
         }
@@ -53,7 +45,7 @@ impl Budget {
     /// The serial of the entry that must go, while the budget is exceeded.
     pub(crate) fn victim(&self) -> Option<u64> {
         let &(_, tenant) = self.by_total.last().filter(|_| self.bytes > self.bytes_max)?;
-        self.entries.range((tenant, false, 0)..).next().map(|(&(.., serial), _)| serial)
+        self.entries.range((tenant, 0)..).next().map(|(&(_, serial), _)| serial)
     }
 
     fn change_total(&mut self, tenant: Tenant, change: impl FnOnce(usize) -> usize) {

@@ -1,10 +1,10 @@
-//! The gateways that call a worker, and its drain, which lasts for as long as they may need its logs.
+//! The gateways that call a worker, and whether it has told them that it is draining.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::{
-    CHECK_IN_INTERVAL, Call, CallerId, LOG_LIFETIME, NodeId, RESUME_WINDOW, Reply,
+    CHECK_IN_INTERVAL, Call, CallerId, NodeId, Reply,
 };
 
 /// A gateway that runs pings a worker that has been quiet for much less.
@@ -16,41 +16,15 @@ pub struct Gateways {
     callers: BTreeMap<CallerId, Option<Duration>>,
     /// Who each caller was when it last checked in, and when that was.
     checked_in: BTreeMap<CallerId, (NodeId, Duration)>,
-    /// Those whose clients may need a log from here if they die.
-    with_logs: BTreeSet<CallerId>,
-    /// Those of an earlier release, which drain without saying that they leave logs here.
-    reticent: BTreeSet<CallerId>,
-    resumable_until: Duration,
-    /// When a draining worker began to wait for a word from each of those. That proves that it has
-    /// not died or frozen unseen, and so has its logs itself.
-    roll_called_at: Option<Duration>,
-    state: State,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum State {
-    #[default]
-    Serving,
     /// It takes no more work, and is finishing what it has.
-    Draining,
-    KeepingLogs {
-        until: Duration,
-    },
-    Drained,
+    is_draining: bool,
 }
 
 impl Gateways {
     /// Every call comes here first.
     pub fn heard(&mut self, caller: CallerId, call: &Call) {
-        if self.roll_called_at.is_some() {
-            self.with_logs.remove(&caller);
-        }
-        match call {
-            Call::Hello(_) => _ = self.callers.insert(caller, None),
-            Call::Reserve(it) if it.hands_logs_over.is_none() => _ = self.reticent.insert(caller),
-            Call::Goodbye => _ = self.with_logs.remove(&caller),
-            Call::Detach(_) | Call::Keep(..) | Call::Park(_) => self.uses_a_log(caller),
-            _ => {}
+        if matches!(call, Call::Hello(_)) {
+            self.callers.insert(caller, None);
         }
     }
 
@@ -72,124 +46,21 @@ impl Gateways {
         Reply::Present(self.checked_in.values().map(|&(gateway, _)| gateway).collect())
     }
 
-    /// That gateway has begun a stream here, or is reading a log.
-    pub fn uses_a_log(&mut self, caller: CallerId) {
-        self.with_logs.insert(caller);
-        self.roll_called_at = None;
-    }
-
-    pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
+    pub fn hang_up(&mut self, caller: CallerId) {
         self.callers.remove(&caller);
         self.checked_in.remove(&caller);
-        self.reticent.remove(&caller);
-        if self.with_logs.remove(&caller) {
-            self.stay_for(now, RESUME_WINDOW);
-        }
-    }
-
-    /// Clients may come for their logs within that time, and no gateway will have them.
-    pub fn stay_for(&mut self, now: Duration, time: Duration) {
-        self.resumable_until = self.resumable_until.max(now + time.min(LOG_LIFETIME));
-    }
-
-    /// A sampled answer is running or being read. It may be retried for as long as its log lasts, which a
-    /// gateway of an earlier release does not say.
-    pub fn note_sampled_answer(&mut self, now: Duration) {
-        if !self.reticent.is_empty() {
-            self.stay_for(now, LOG_LIFETIME);
-        }
-    }
-
-    /// Until then, the clients of a gateway that has hung up may come for their logs.
-    pub fn resumable_until(&self) -> Duration {
-        self.resumable_until
     }
 
     pub fn drain(&mut self, send: impl FnMut(CallerId, Reply)) {
-        self.state = State::Draining;
+        self.is_draining = true;
         self.tell_all(&Reply::Draining, send);
     }
 
     pub fn is_draining(&self) -> bool {
-        self.state != State::Serving
-    }
-
-    /// Takes a drain as far as it can go now.
-    pub fn advance_drain(&mut self, now: Duration, has_work: bool, has_logs: bool) {
-        self.state = match self.state {
-            State::Serving => State::Serving,
-            _ if has_work => State::Draining,
-            _ => match has_logs.then(|| self.logs_needed_until(now)) {
-                Some(until) if now < until => State::KeepingLogs { until },
-                _ => State::Drained,
-            },
-        };
-    }
-
-    /// When [`Gateways::advance_drain`] is next due.
-    pub fn wake_at(&self, has_work: bool) -> Option<Duration> {
-        match self.state {
-            State::Draining if !has_work => Some(Duration::ZERO),
-            State::KeepingLogs { until } => Some(until),
-            _ => None,
-        }
-    }
-
-    pub fn is_drained(&self, has_work: bool, has_logs: bool) -> bool {
-        self.is_draining() && !has_work && (!has_logs || self.state == State::Drained)
-    }
-
-    /// For a draining worker that has no work left: until when it must keep its logs, as far as is
-    /// known. A gateway needs them until it has spoken since the first time that this was asked.
-    fn logs_needed_until(&mut self, now: Duration) -> Duration {
-        let called_at = *self.roll_called_at.get_or_insert(now);
-        match self.with_logs.is_empty() {
-            true => self.resumable_until,
-            false => self.resumable_until.max(called_at + RESUME_WINDOW),
-        }
+        self.is_draining
     }
 
     pub fn tell_all(&self, reply: &Reply, mut send: impl FnMut(CallerId, Reply)) {
         self.callers.keys().for_each(|&caller| send(caller, reply.clone()));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const NOW: Duration = Duration::from_secs(100);
-
-    fn logs_needed_until_after(history: impl Fn(&mut Gateways, CallerId)) -> Duration {
-        let (mut gateways, caller) = (Gateways::default(), CallerId(1));
-        history(&mut gateways, caller);
-        gateways.hang_up(NOW, caller);
-        gateways.logs_needed_until(NOW)
-    }
-
-    #[test]
-    fn a_drain_waits_only_for_a_gateway_that_had_a_log_here_and_said_no_goodbye() {
-        assert_eq!(logs_needed_until_after(Gateways::uses_a_log), NOW + RESUME_WINDOW);
-        assert_eq!(
-            logs_needed_until_after(|it, caller| it.heard(caller, &Call::Ping)),
-            Duration::ZERO
-        );
-        let leave = |gateways: &mut Gateways, caller| {
-            gateways.uses_a_log(caller);
-            gateways.heard(caller, &Call::Goodbye);
-        };
-        assert_eq!(logs_needed_until_after(leave), Duration::ZERO);
-    }
-
-    #[test]
-    fn gateways_that_die_one_after_another_do_not_prolong_a_drain() {
-        let mut gateways = Gateways::default();
-        [1, 2].map(CallerId).into_iter().for_each(|caller| gateways.uses_a_log(caller));
-        gateways.hang_up(NOW, CallerId(1));
-        assert_eq!(gateways.logs_needed_until(NOW), NOW + RESUME_WINDOW);
-        gateways.heard(CallerId(2), &Call::Ping);
-        let later = NOW + RESUME_WINDOW / 2;
-        gateways.hang_up(later, CallerId(2));
-        assert_eq!(gateways.logs_needed_until(later), NOW + RESUME_WINDOW);
     }
 }

@@ -6,7 +6,7 @@
 //! decode      which streams there is room for, which gives way, and the logs that they leave
 //! fairness    each tenant's share of any one resource, by weight
 //! directory   which workers have which long prompts
-//! gateways    who calls, and when a drain may end
+//! gateways    who calls, and whether the worker is draining
 //! ```
 //!
 //! An engine keeps its own pages, batches and tickets. It describes them as a [`decode::Engine`] and a

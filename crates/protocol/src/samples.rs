@@ -49,13 +49,6 @@ impl PromptDigest {
 pub struct EngineDigest(#[cbor(with = "minicbor::bytes")] [u8; 8]);
 
 impl EngineDigest {
-    pub const TAG_BITS: u32 = 12;
-
-    /// Enough of it to tell apart the few engines that serve one model.
-    pub fn tag(self) -> u16 {
-        u16::from_le_bytes([self.0[0], self.0[1]]) % (1 << Self::TAG_BITS)
-    }
-
     pub(crate) fn of(model: &str, layout: &str) -> Self {
         Self(digest("engine", [model.as_bytes(), b"\0", layout.as_bytes()]))
     }

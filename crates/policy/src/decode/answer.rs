@@ -1,10 +1,9 @@
 //! A stream's log, and how it passes from one gateway to another.
 
-use std::mem;
 use std::time::Duration;
 
 use baton_protocol::{
-    Account, CallerId, Detach, Failure, Owner, ParkedLog, Priority, Reply, RequestKey, Reserve,
+    Account, BlockHash, CallerId, Detach, Failure, Owner, ParkedLog, Priority, Reply, RequestKey, Reserve,
     Standing, StreamId,
 };
 
@@ -20,8 +19,6 @@ pub struct Answer {
     pub log: ParkedLog,
     pub max_tokens: u32,
     pub ignore_eos: bool,
-    /// As in [`Reserve`], until it has begun. Its name is the parked stream's until then.
-    pub reopens: Option<u32>,
 }
 
 /// Whether a stream still has its gateway.
@@ -32,8 +29,14 @@ pub enum Reader {
 }
 
 impl Answer {
-    /// Takes the log of earlier attempts out of `reserve`.
-    pub fn new(owner: Owner, reserve: &mut Reserve) -> Self {
+    pub fn new(owner: Owner, reserve: &Reserve) -> Self {
+        let log = ParkedLog {
+            start: reserve.tokens,
+            follows: reserve.blocks.last().copied().unwrap_or(BlockHash([0; 16])),
+            tokens: Vec::new(),
+            finish: None,
+            logprobs: None,
+        };
         Self {
             id: reserve.stream,
             account: reserve.account(),
@@ -41,10 +44,9 @@ impl Answer {
             key: reserve.key,
             owner,
             reader: Reader::Attached,
-            log: ParkedLog { earlier: mem::take(&mut reserve.earlier), ..ParkedLog::default() },
+            log,
             max_tokens: reserve.max_tokens,
             ignore_eos: reserve.sampling.ignore_eos,
-            reopens: reserve.reopens,
         }
     }
 
@@ -61,19 +63,10 @@ impl Answer {
         self.reader == Reader::Attached
     }
 
-    pub(super) fn takeovers(&self) -> u32 {
-        self.log.takeovers.unwrap_or(0)
-    }
-
     fn is_named_by(&self, detach: &Detach) -> bool {
-        (self.id, self.key) == (detach.stream, detach.key) && self.reopens.is_none()
+        (self.id, self.key) == (detach.stream, detach.key)
     }
 
-    fn give_log(&mut self, detach: &Detach) -> ParkedLog {
-        let is_takeover = detach.priority == Priority::New;
-        self.log.takeovers = Some(self.takeovers().wrapping_add(is_takeover.into()));
-        self.log.clone()
-    }
 }
 
 /// Takes a stream from its gateway, and answers with its log. One that is running goes on for the
@@ -82,14 +75,15 @@ pub fn detach<'a>(
     caller: CallerId,
     detach: &Detach,
     mut running: impl Iterator<Item = &'a mut Answer>,
-    parked: Option<&mut Answer>,
+    parked: Option<&Answer>,
     mut reply: impl FnMut(CallerId, Reply),
 ) -> bool {
     let attempt = detach.attempt;
     // A gateway that reconnects does not take its stream back from another.
     let is_free = |it: &Answer| !it.is_attached() || detach.priority == Priority::New;
     let Some(answer) = running.find(|it| it.is_named_by(detach) && is_free(it)) else {
-        let (log, is_orphan) = parked.map(|it| (it.give_log(detach), !it.is_attached())).unzip();
+        let log = parked.map(|it| it.log.clone());
+        let is_orphan = parked.is_some_and(|it| !it.is_attached());
         reply(caller, Reply::Detached { attempt, log, goes_on: false, is_orphan });
         return false;
     };
@@ -99,7 +93,7 @@ pub fn detach<'a>(
     }
     answer.owner = Owner { caller, attempt };
     answer.reader = Reader::Attached;
-    let log = Some(answer.give_log(detach));
-    reply(caller, Reply::Detached { attempt, log, goes_on: true, is_orphan: None });
+    let log = Some(answer.log.clone());
+    reply(caller, Reply::Detached { attempt, log, goes_on: true, is_orphan: false });
     true
 }

@@ -98,12 +98,6 @@ pub struct Capabilities {
     /// It takes [`crate::Prefill::omitted_tokens`].
     #[n(16)]
     pub asks_for_tokens: Option<bool>,
-    /// It takes [`crate::Call::Park`].
-    #[n(17)]
-    pub takes_logs: Option<bool>,
-    /// It takes [`crate::Reserve::reopens`].
-    #[n(18)]
-    pub counts_takeovers: Option<bool>,
     /// If it is elastic, it takes a [`crate::Call::Prefill`] whose destination is itself.
     #[n(25)]
     pub sends_to_itself: Option<bool>,

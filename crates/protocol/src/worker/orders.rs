@@ -9,7 +9,7 @@ use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
 use crate::{
-    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, Finish, NodeId, RequestKey,
+    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId, RequestKey,
     Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
 };
 
@@ -27,9 +27,6 @@ pub struct Reserve {
     pub key: RequestKey,
     #[n(4)]
     pub body: BodyDigest,
-    /// The tokens of earlier attempts, for a gateway that takes the stream over.
-    #[n(5)]
-    pub earlier: SealedLog,
     /// The worker that will write the pages.
     #[n(6)]
     pub source: NodeId,
@@ -46,13 +43,6 @@ pub struct Reserve {
     /// The name by which any gateway can [`Detach`] the stream.
     #[n(11)]
     pub stream: StreamId,
-    /// It takes the place of the parked stream of that name, if that has had just this many
-    /// [takeovers](crate::ParkedLog::takeovers) when it begins. If not, it is [detached](crate::Failure::Detached).
-    #[n(12)]
-    pub reopens: Option<u32>,
-    /// Its gateway [says](crate::Call::StayFor) when it leaves a worker with the last copy of a log.
-    #[n(13)]
-    pub hands_logs_over: Option<bool>,
     #[n(20)]
     pub standing: Option<Standing>,
     #[n(45)]
@@ -67,30 +57,6 @@ pub struct Reserve {
 impl Reserve {
     pub fn account(&self) -> Account {
         Account::received(self.tenant, self.class, self.weight)
-    }
-}
-
-/// Asks a worker to keep the log of an answer that is waiting, as if that stream had stopped there.
-#[derive(Clone, Debug, Encode, Decode, Deserialize)]
-pub struct Park {
-    #[n(0)]
-    pub attempt: AttemptId,
-    #[n(1)]
-    pub stream: StreamId,
-    #[n(2)]
-    pub tenant: Tenant,
-    #[n(3)]
-    pub key: RequestKey,
-    #[n(4)]
-    pub log: SealedLog,
-    #[n(5)]
-    pub finish: Option<Finish>,
-}
-
-impl Park {
-    /// Its class and weight would count only in a batch.
-    pub fn account(&self) -> Account {
-        Account::received(self.tenant, None, None)
     }
 }
 
@@ -237,11 +203,6 @@ pub struct Detach {
     #[n(3)]
     pub priority: Priority,
 }
-
-/// Encrypted by a gateway for other gateways. A worker only keeps it.
-#[derive(Clone, Debug, Default, Encode, Decode, Deserialize)]
-#[cbor(transparent)]
-pub struct SealedLog(#[cbor(with = "minicbor::bytes")] pub Vec<u8>);
 
 /// Where an attempt's pages go, and the right to write them there. A gateway only passes it on.
 #[derive(Clone, Debug, Encode, Decode, Deserialize)]

@@ -8,8 +8,8 @@ use serde::Deserialize;
 
 use super::info::WorkerInfo;
 use super::load::Load;
-use super::orders::{Destination, SealedLog};
-use crate::{AttemptId, BodyDigest, Finish, Logprobs, NodeId, Tenant, TokenId, packed, text};
+use super::orders::Destination;
+use crate::{AttemptId, BlockHash, BodyDigest, Finish, Logprobs, NodeId, Tenant, TokenId, packed, text};
 
 /// To a gateway.
 #[derive(Clone, Debug, Encode, Decode, Deserialize)]
@@ -83,9 +83,6 @@ pub enum Reply {
         #[n(0)]
         attempt: AttemptId,
     },
-    /// To a [`crate::Park`]. A worker that cannot take the log says nothing.
-    #[n(80)]
-    Parked(#[n(0)] AttemptId),
     /// To a [`crate::Reserve`] for no tokens: the pages have arrived. They are kept until it is aborted, and
     /// are in the cache from then on.
     #[n(9)]
@@ -105,7 +102,7 @@ pub enum Reply {
         goes_on: bool,
         /// The stream has stopped because its gateway was lost.
         #[n(3)]
-        is_orphan: Option<bool>,
+        is_orphan: bool,
     },
     #[n(11)]
     Step(#[n(0)] Step),
@@ -250,12 +247,15 @@ pub enum Failure {
     BadMemory,
 }
 
-/// What a worker has of an answer.
-#[derive(Clone, Debug, Default, Encode, Decode, Deserialize)]
+/// The tokens that one stream has made, and the sequence that they follow.
+#[derive(Clone, Debug, Encode, Decode, Deserialize)]
 pub struct ParkedLog {
-    #[n(0)]
-    pub earlier: SealedLog,
-    /// What this worker made itself.
+    /// The length of the sequence that the stream began with.
+    #[n(5)]
+    pub start: u32,
+    /// The name of that sequence's last block, which stands for all of it.
+    #[n(6)]
+    pub follows: BlockHash,
     #[serde(with = "packed")]
     #[cbor(n(1), with = "packed")]
     pub tokens: Vec<TokenId>,
@@ -263,9 +263,6 @@ pub struct ParkedLog {
     pub finish: Option<Finish>,
     #[n(3)]
     pub logprobs: Option<Box<Logprobs>>,
-    /// How often it has been given to a gateway that did not have the stream already.
-    #[n(4)]
-    pub takeovers: Option<u32>,
 }
 
 /// Where a prompt's pages were left. They may have been evicted since.

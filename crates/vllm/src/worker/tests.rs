@@ -2,7 +2,7 @@
 
 use baton_protocol::{
     AttemptId, BlockHash, BodyDigest, Destination, Detach, NodeId, Prefill, Priority, RequestKey,
-    Reserve, Sampling, SealedLog, StreamId, Tenant,
+    Reserve, Sampling, StreamId, Tenant,
 };
 
 use super::*;
@@ -55,7 +55,6 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
         tenant: Tenant([tenant; 16]),
         key: RequestKey([attempt; 16]),
         body: BodyDigest([0; 16]),
-        earlier: SealedLog::default(),
         source: NodeId(0),
         is_own_source: None,
         tokens: 1,
@@ -63,8 +62,6 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
         max_tokens: 100,
         sampling: Sampling::default(),
         stream: StreamId(attempt.into()),
-        reopens: None,
-        hands_logs_over: Some(true),
         standing: None,
         class: None,
         weight: None,
@@ -226,11 +223,9 @@ fn a_tenants_logs_do_not_push_out_anothers() {
     let mut worker = streaming();
     worker.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
     for attempt in 2..40 {
-        let Call::Reserve(mut long) = reserve(attempt, 1) else { unreachable!() };
-        long.earlier = SealedLog(vec![0; 1 << 20]);
-        worker.call(NOW, GATEWAY, Call::Reserve(long));
+        worker.call(NOW, GATEWAY, reserve(attempt, 1));
         worker.call(NOW, GATEWAY, pull(attempt, &[]));
-        worker.handle(NOW, Job(attempt.into()), Event::Tokens(vec![TokenId(7)], None));
+        worker.handle(NOW, Job(attempt.into()), Event::Tokens(vec![TokenId(7); 1 << 18], None));
         worker.call(NOW, GATEWAY, Call::Abort(AttemptId(attempt.into())));
     }
     assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), false));
@@ -247,24 +242,22 @@ fn a_silent_stream_is_said_to_be_alive_only_for_a_while() {
 }
 
 #[test]
-fn a_draining_worker_keeps_a_dead_gateways_logs_for_thirty_seconds() {
+fn a_draining_worker_does_not_wait_for_the_logs_of_a_dead_gateway() {
     let mut decode = streaming();
+    decode.drain();
+    assert!(!decode.is_drained());
     decode.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
     decode.hang_up(NOW, GATEWAY);
-    decode.drain();
-    for second in 1..=30 {
-        decode.tick(Duration::from_secs(second));
-        assert_eq!(decode.is_drained(), second == 30, "after {second} s");
-    }
+    assert!(decode.is_drained());
 }
 
 #[test]
-fn a_draining_worker_does_not_wait_for_a_gateway_that_has_said_goodbye() {
-    let mut decode = streaming();
-    decode.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
-    decode.call(NOW, GATEWAY, Call::Goodbye);
-    decode.hang_up(NOW, GATEWAY);
-    decode.drain();
-    decode.tick(TICK);
-    assert!(decode.is_drained());
+fn an_orphan_ends_only_for_a_stream_that_goes_on_with_its_answer() {
+    for (tokens, goes_on) in [(1, true), (2, false)] {
+        let mut worker = streaming();
+        worker.hang_up(NOW, GATEWAY);
+        let Call::Reserve(retry) = reserve(1, 0) else { unreachable!() };
+        worker.call(NOW, OTHER_GATEWAY, Call::Reserve(Reserve { tokens, stream: StreamId(2), ..retry }));
+        assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), goes_on));
+    }
 }
