@@ -3,13 +3,9 @@
 use std::sync::Arc;
 
 use baton_cluster::links::{self, LinkId};
-use baton_protocol::{Call, peer};
+use baton_protocol::Call;
 
 use crate::{ClientId, Error};
-
-/// One connection to another gateway. Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerLink(pub(crate) u64);
 
 #[derive(Debug)]
 pub enum Action {
@@ -17,16 +13,14 @@ pub enum Action {
     Dial(LinkId, Arc<str>),
     HangUp(LinkId),
     Call(LinkId, Call),
-    /// Likewise, of another gateway.
-    DialPeer(PeerLink, Arc<str>),
-    HangUpOnPeer(PeerLink),
-    CallPeer(PeerLink, peer::Call),
     /// On a link to a replica of the ID table, which the shell keeps dialled.
     Table(baton_ids::Action),
     /// The answer to a client's cancel.
     CancelDone(ClientId, Result<(), Error>),
     /// The positions, in a lookup, of the IDs that have been cancelled.
     LookupDone(ClientId, Vec<usize>),
+    /// A gateway has died while it sent this answer, so the usage log may lack some of its tokens.
+    Bill(baton_usage::Unbilled),
 }
 
 impl From<links::Action> for Action {

@@ -1,24 +1,20 @@
 //! The clients that are connected, and their deadlines.
 //!
 //! A client outlasts its request. Its answer may be complete and still unread, and a cancel or a
-//! deadline must cut that short too. Meanwhile its worker is reminded to keep the log, for a resume.
+//! deadline must cut that short too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_ids::Stream;
 use baton_protocol::RequestKey;
 use rustc_hash::FxHashMap;
 
 use crate::ClientId;
-use crate::models::ModelId;
 
 #[derive(Default)]
 pub(crate) struct Clients {
     connected: FxHashMap<ClientId, Client>,
     deadlines: BTreeSet<(Duration, ClientId)>,
-    /// Some are of clients that have gone.
-    reminders: BTreeSet<(Duration, ClientId)>,
     /// With whether it is early, so that those with a body come first.
     by_key: BTreeSet<(RequestKey, bool, ClientId)>,
 }
@@ -28,8 +24,6 @@ struct Client {
     deadline: Option<Duration>,
     /// It has been handed the whole answer.
     has_finished: bool,
-    /// Where the log of that answer is.
-    stream: Option<(ModelId, Stream)>,
     /// Its body is still being read or parsed.
     is_early: bool,
     /// Another client with its key has left meanwhile, and may have had some of the answer.
@@ -46,7 +40,6 @@ impl Clients {
                 key,
                 deadline,
                 has_finished: false,
-                stream: None,
                 is_withdrawn: false,
                 is_early: false,
                 follows_a_reader: other.is_some_and(|it| self.connected[&it].follows_a_reader),
@@ -62,7 +55,6 @@ impl Clients {
                 key,
                 deadline,
                 has_finished: true,
-                stream: None,
                 is_withdrawn: false,
                 is_early: true,
                 follows_a_reader: false,
@@ -80,6 +72,10 @@ impl Clients {
         self.connected.contains_key(&id)
     }
 
+    pub(crate) fn key_of(&self, id: ClientId) -> Option<RequestKey> {
+        Some(self.connected.get(&id)?.key)
+    }
+
     /// Notes that it will be sent nothing. Returns its key, if no other client has had that answer or waits for it.
     pub(crate) fn withdraw(&mut self, id: ClientId) -> Option<RequestKey> {
         let client =
@@ -93,41 +89,8 @@ impl Clients {
         self.connected[&id].is_early
     }
 
-    /// Whether any client has yet to read the end of an answer.
-    pub(crate) fn has_readers(&self) -> bool {
-        self.connected.values().any(|client| !client.is_early)
-    }
-
     pub(crate) fn finish(&mut self, id: ClientId) {
         self.connected.entry(id).and_modify(|client| client.has_finished = true);
-    }
-
-    /// The answer with that key has ended, on that stream.
-    pub(crate) fn note_stream(&mut self, key: RequestKey, model: ModelId, stream: &Stream) {
-        for id in Vec::from_iter(self.with(key)) {
-            self.connected
-                .entry(id)
-                .and_modify(|client| client.stream = Some((model, stream.clone())));
-        }
-    }
-
-    pub(crate) fn remind_at(&mut self, at: Duration, id: ClientId) {
-        self.reminders.insert((at, id));
-    }
-
-    /// A client whose worker is due to hear that its answer is still being read.
-    pub(crate) fn pop_reminder(
-        &mut self,
-        now: Duration,
-    ) -> Option<(ClientId, RequestKey, ModelId, Stream)> {
-        loop {
-            self.reminders.first().filter(|&&(at, _)| at <= now)?;
-            let (_, id) = self.reminders.pop_first()?;
-            if let Some(Client { key, stream: Some((model, stream)), .. }) = self.connected.get(&id)
-            {
-                return Some((id, *key, *model, stream.clone()));
-            }
-        }
     }
 
     /// Returns its request, and whether it had been handed the whole answer.

@@ -11,7 +11,7 @@ pub enum Code {
     ModelNotFound,
     NoSuchRoute,
     Conflict,
-    Superseded,
+    Expired,
     TooLarge,
     Busy,
     Cancelled,
@@ -28,8 +28,17 @@ pub struct Error {
     pub param: Option<&'static str>,
     /// When there will be room, if its tenant is at its limit of tokens a minute.
     pub retry_after_s: Option<u8>,
-    /// The request may yet be served, if its body is rendered again as at that time.
-    pub render_at: Option<LocalTime>,
+    /// How the request may yet be served, with no word to its client.
+    pub retry: Option<Retry>,
+}
+
+/// How whoever serves a client is to submit its request again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// With its body rendered as at that time.
+    RenderedAt(LocalTime),
+    /// Under an [unlogged](crate::Maker::unlogged) ID, and with this as its [`crate::Terms::cached_tokens_max`].
+    Unlogged { cached_tokens_max: Option<u32> },
 }
 
 impl Code {
@@ -40,7 +49,7 @@ impl Code {
             Self::ModelNotFound => "model_not_found",
             Self::NoSuchRoute => "not_found",
             Self::Conflict => "conflict",
-            Self::Superseded => "superseded",
+            Self::Expired => "expired",
             Self::TooLarge => "too_large",
             Self::Busy => "busy",
             Self::Cancelled => "cancelled",
@@ -56,7 +65,7 @@ impl Code {
             message: Cow::Borrowed(message),
             param: None,
             retry_after_s: None,
-            render_at: None,
+            retry: None,
         }
     }
 
@@ -66,7 +75,7 @@ impl Code {
             message: Cow::Owned(message),
             param: None,
             retry_after_s: None,
-            render_at: None,
+            retry: None,
         }
     }
 }
@@ -84,8 +93,10 @@ impl Error {
     pub(crate) const STALLED: Self =
         Code::Busy.because("Transfers between workers are stalled. Try again shortly.");
     pub const CANCELLED: Self = Code::Cancelled.because("The request was cancelled.");
-    pub(crate) const SUPERSEDED: Self =
-        Code::Superseded.because("A later duplicate took this stream over.");
+    pub(crate) const DUPLICATES: Self =
+        Code::Busy.because("Too many connections are reading this answer. Try again shortly.");
+    pub(crate) const EXPIRED: Self =
+        Code::Expired.because("This request's answer is no longer kept. Ask again with a new ID.");
     pub const TIMEOUT: Self = Code::Timeout.because("X-Request-Timeout-Ms has run out.");
     pub const STOPPING: Self =
         Code::Unavailable.because("This gateway is stopping. Retry through another.");
@@ -97,14 +108,8 @@ impl Error {
         Code::ModelNotFound.because("No worker serves that model. GET /v1/models lists them.");
     pub const NO_FIRST_TOKEN: Self =
         Code::Unavailable.because("No token came in time. Retry the request.");
-    pub(crate) const INTERRUPTED: Self = Code::Unavailable
-        .because("This answer was interrupted, and cannot be continued. Ask again with a new ID.");
-    pub(crate) const LOG_MISSING: Self = Code::Unavailable.because(
-        "This ID may have an answer, which cannot be found now. Try again, or ask with a new ID.",
-    );
-    pub(crate) const UNSWAPPED: Self = Code::Unavailable.because(
-        "The ID table is new or does not answer, so this answer cannot go on. Try again later.",
-    );
+    pub(crate) const UNCOMMITTED: Self = Code::Unavailable
+        .because("The ID table does not answer, so this answer cannot go on. Resume it later.");
     pub const CUT_OFF: Self = Code::Unavailable
         .because("This gateway is cut off from the other zones. Retry through another.");
     pub(crate) const LEASE_LOST: Self =
@@ -129,7 +134,13 @@ impl Error {
     }
 
     pub(crate) fn rendered_otherwise(first_at: LocalTime) -> Self {
-        Self { render_at: Some(first_at), ..Self::MODEL_GONE }
+        Self { retry: Some(Retry::RenderedAt(first_at)), ..Self::MODEL_GONE }
+    }
+
+    /// Refuses a request for want of the ID table. One that brought no ID can be served without it.
+    pub(crate) fn table_out_of_reach(has_new_id: bool, cached_tokens_max: Option<u32>) -> Self {
+        let retry = has_new_id.then_some(Retry::Unlogged { cached_tokens_max });
+        Self { retry, ..baton_ids::Error::TableSilent.into() }
     }
 
     pub fn invalid(param: Option<&'static str>, message: impl Into<Cow<'static, str>>) -> Self {
@@ -138,7 +149,7 @@ impl Error {
             message: message.into(),
             param,
             retry_after_s: None,
-            render_at: None,
+            retry: None,
         }
     }
 
@@ -146,8 +157,11 @@ impl Error {
     pub(crate) fn outcome(&self) -> &'static str {
         if self.retry_after_s.is_some() {
             "over_limit"
-        } else if self.render_at.is_some() {
-            "rendered_again"
+        } else if let Some(retry) = self.retry {
+            match retry {
+                Retry::RenderedAt(_) => "rendered_again",
+                Retry::Unlogged { .. } => "sent_again_unlogged",
+            }
         } else if *self == Self::BATCH_BUSY {
             "batch_busy"
         } else {
@@ -162,14 +176,12 @@ impl From<baton_ids::Error> for Error {
         match error {
             Cancelled => Self::CANCELLED,
             Conflict => Self::OTHER_BODY,
+            Expired => Self::EXPIRED,
             Stopping => Self::STOPPING,
-            TooManyIds | TooManyCancels => Code::Busy.saying(error.to_string()),
-            TableSilent
-            | TableRefusesIds
-            | TableConfirmsNoCancel
-            | TwoTables
-            | GatewaySilent
-            | WasPaused => Code::Unavailable.saying(error.to_string()),
+            NoRoom | TableSlow | TooManyCancels => Code::Busy.saying(error.to_string()),
+            TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent | WasPaused => {
+                Code::Unavailable.saying(error.to_string())
+            }
         }
     }
 }

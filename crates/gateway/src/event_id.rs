@@ -3,13 +3,10 @@
 //! An id is a count of tokens, a digest of those tokens, and a check that ties them to the request.
 //! The check turns away another request's id at once. The digest is compared when the tokens are at
 //! hand, so two different answers can never be spliced.
-//!
-//! Three more numbers say how the answer began, or where its stream is: see [`crate::signer`].
 
 use std::{fmt, str::FromStr};
 
-use baton_protocol::table::FirstStream;
-use baton_protocol::{BodyDigest, Class, NodeId, RequestKey, StreamId, TokenId};
+use baton_protocol::{BodyDigest, Class, RequestKey, TokenId};
 use baton_usage::Origin;
 use smallvec::{SmallVec, smallvec};
 
@@ -20,18 +17,6 @@ pub struct EventId {
     pub tokens: u32,
     digest: u32,
     check: u32,
-    /// Once it is [verified](EventId::verified), only an answer that the table had not heard of has one.
-    pub(crate) stream: Option<FirstStream>,
-    pub(crate) beginning: Option<Beginning>,
-}
-
-/// What a resume must know of its answer, if the table has forgotten that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Beginning {
-    pub(crate) name: StreamId,
-    pub(crate) cached_tokens: u32,
-    pub(crate) class: Class,
-    pub(crate) engine_tag: u16,
 }
 
 /// A place in an answer.
@@ -40,26 +25,15 @@ pub struct Cursor {
     request: u64,
     tokens: u32,
     digest: u64,
-    pub(crate) stream: Option<FirstStream>,
-    pub(crate) beginning: Beginning,
+    pub(crate) origin: Origin,
 }
 
 impl Cursor {
     pub fn start(key: RequestKey, body: BodyDigest) -> Self {
         let [key, body] = [key.0, body.0].map(|bytes| u128::from_le_bytes(bytes) as u64);
         let request = mix(mix(key) ^ body);
-        Self {
-            request,
-            tokens: 0,
-            digest: request,
-            stream: None,
-            beginning: Beginning {
-                name: StreamId(0),
-                cached_tokens: 0,
-                class: Class::Interactive,
-                engine_tag: 0,
-            },
-        }
+        let origin = Origin { answer: 0, cached_tokens: 0, class: Class::Interactive.as_str() };
+        Self { request, tokens: 0, digest: request, origin }
     }
 
     /// How many tokens come before it.
@@ -67,9 +41,9 @@ impl Cursor {
         self.tokens
     }
 
+    /// How its answer began, which is the same on every connection.
     pub fn origin(&self) -> Origin {
-        let Beginning { name, cached_tokens, class, .. } = self.beginning;
-        Origin { answer: name.0, cached_tokens, class: class.as_str() }
+        self.origin
     }
 
     pub fn advance(&mut self, tokens: &[TokenId]) {
@@ -85,7 +59,7 @@ impl Cursor {
 
     /// Whether `id` was made for this request.
     pub(crate) fn recognises(&self, id: EventId) -> bool {
-        Self { stream: id.stream, ..*self }.id_of(id.tokens, id.digest).check == id.check
+        self.id_of(id.tokens, id.digest).check == id.check
     }
 
     /// Whether `id` was made at this place in this very answer.
@@ -94,11 +68,8 @@ impl Cursor {
     }
 
     fn id_of(&self, tokens: u32, digest: u32) -> EventId {
-        let place = mix(self.request ^ (u64::from(tokens) << 32 | u64::from(digest)));
-        let check = self.stream.map_or(place, |it| {
-            mix(mix(place ^ it.id.0) ^ it.decode.0) ^ u64::from(it.cached_tokens)
-        });
-        EventId { tokens, digest, check: check as u32, stream: self.stream, beginning: None }
+        let check = mix(self.request ^ (u64::from(tokens) << 32 | u64::from(digest)));
+        EventId { tokens, digest, check: check as u32 }
     }
 }
 
@@ -128,32 +99,11 @@ impl Checkpoints {
 }
 
 impl EventId {
-    /// Reads its answer's beginning, if it has one that was signed for that request.
-    pub(crate) fn verified(
-        self,
-        start: Cursor,
-        verify: impl FnOnce(FirstStream) -> Option<Beginning>,
-    ) -> Self {
-        let signed = self.stream.filter(|_| start.recognises(self));
-        match signed.and_then(verify) {
-            None => self,
-            beginning => Self { beginning, ..start.id_of(self.tokens, self.digest) },
-        }
-    }
-
     /// By hand, as `write!` is too slow to run for every token.
     pub fn write(self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
         bytes.extend_from_slice(b"-");
         bytes.extend_from_slice([self.digest, self.check].map(hex).as_flattened());
-        if let Some(FirstStream { id, decode, cached_tokens }) = self.stream {
-            for number in [id.0, decode.0, cached_tokens.into()] {
-                let digits = [(number >> 32) as u32, number as u32].map(hex);
-                let zeros = (number | 1).leading_zeros() as usize / 4;
-                bytes.push(b'-');
-                bytes.extend_from_slice(&digits.as_flattened()[zeros..]);
-            }
-        }
     }
 }
 
@@ -173,23 +123,10 @@ impl FromStr for EventId {
     type Err = ();
 
     fn from_str(text: &str) -> Result<Self, ()> {
-        let (tokens, rest) = text.split_once('-').ok_or(())?;
-        let numbers = rest.splitn(4, '-').map(|it| u64::from_str_radix(it, 16).map_err(drop));
-        let (tag, stream) = match numbers.collect::<Result<Vec<_>, ()>>()?[..] {
-            [tag] => (tag, None),
-            [tag, id, decode, cached] => {
-                let (id, decode) = (StreamId(id), NodeId(decode));
-                (tag, Some(FirstStream { id, decode, cached_tokens: cached as u32 }))
-            }
-            _ => return Err(()),
-        };
-        let id = Self {
-            tokens: tokens.parse().map_err(drop)?,
-            digest: (tag >> 32) as u32,
-            check: tag as u32,
-            stream,
-            beginning: None,
-        };
+        let (tokens, tag) = text.split_once('-').ok_or(())?;
+        let tag = u64::from_str_radix(tag, 16).map_err(drop)?;
+        let tokens = tokens.parse().map_err(drop)?;
+        let id = Self { tokens, digest: (tag >> 32) as u32, check: tag as u32 };
         (id.to_string() == text).then_some(id).ok_or(())
     }
 }
@@ -199,14 +136,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_id_that_names_a_stream_is_read_back_and_cannot_be_made_to_name_another() {
-        let start = Cursor::start(RequestKey([1; 16]), BodyDigest([2; 16]));
-        let stream =
-            FirstStream { id: StreamId(0xab), decode: NodeId(u64::MAX), cached_tokens: 16 };
-        let text = Cursor { stream: Some(stream), ..start }.id().to_string();
+    fn an_id_is_read_back_and_cannot_be_made_to_name_another_place_or_request() {
+        let [start, other] =
+            [1, 3].map(|it| Cursor::start(RequestKey([it; 16]), BodyDigest([2; 16])));
+        let mut cursor = start;
+        cursor.advance(&[TokenId(5)]);
+        let text = cursor.id().to_string();
         let id: EventId = text.parse().unwrap();
-        assert!(id.stream == Some(stream) && start.recognises(id));
-        assert!(!start.recognises(text.replace("-ab-", "-ac-").parse().unwrap()));
+        assert!(cursor.is_at(id) && start.recognises(id) && !other.recognises(id));
+        assert!(!start.recognises(text.replacen("1-", "2-", 1).parse().unwrap()));
     }
 
     #[test]

@@ -23,15 +23,13 @@ pub(crate) enum WorkerEvent {
     Step(Step),
     /// It queues too, or it would overtake the attempt's last tokens.
     Failed(AttemptId, Failure),
-    /// So does this, which must not overtake a failure.
-    Echo(AttemptId, u64),
 }
 
 impl WorkerEvent {
     fn work(&self) -> usize {
         match self {
             Self::Step(step) => step.runs.len().max(1) + step.tokens.len() / TOKENS_PER_WORK,
-            Self::Failed(..) | Self::Echo(..) => 1,
+            Self::Failed(..) => 1,
         }
     }
 }

@@ -8,16 +8,13 @@
 //! | `admission` | who is let in, and what each tenant holds |
 //! | `router` | the workers: their load, their health, and which to ask |
 //! | `models` | an admission and a router for each model |
-//! | [`baton_ids::Client`] | the ID table: which IDs are held here, cancels, and the lease |
-//! | `peers` | other gateways, when one has a log that is needed here |
+//! | [`baton_ids::Client`] | the ID table: the IDs that are held here and their logs, cancels, and the lease |
 //! | `suspects` | the requests that engines have died under |
 //! | `request` | one request's life, which uses all those |
-//! | `takeover` | the steps by which a request gains the right to deliver its answer |
 //! | `quotas` | each tenant's limit of tokens a minute |
 
 mod action;
 mod admission;
-mod backups;
 mod chat;
 mod clients;
 mod error;
@@ -25,32 +22,30 @@ mod event_id;
 mod gateway;
 mod hash;
 mod inbox;
-mod log_cipher;
+mod maker;
 mod models;
-mod peers;
 mod prompt;
 mod quotas;
 mod request;
-mod retry_cache;
 mod router;
 pub mod shell;
-mod signer;
 mod stop;
 mod suspects;
-mod takeover;
 mod telemetry;
 mod text_weights;
 
-pub use action::{Action, PeerLink};
+pub use action::Action;
 use baton_cluster::links;
-pub use baton_ids::Maker;
-pub use chat::{Chat, ClientId, ConnectionId, Early, Ending, TenantTerms, Terms, Update};
-pub use error::{Code, Error};
+pub use chat::{Chat, ClientId, ConnectionId, Ending, TenantTerms, Terms, Update};
+pub use error::{Code, Error, Retry};
 pub use event_id::{Cursor, EventId};
 pub use gateway::Gateway;
 pub use links::LinkId;
+pub use maker::Maker;
 pub use models::{ModelCard, ModelCards};
 pub use prompt::{Prompt, Segment, Tokens};
+#[cfg(feature = "sabotage")]
+pub use request::Mistake;
 pub use stop::{StopMatcher, Tail};
 pub use suspects::Suspects;
 pub use telemetry::Counters;

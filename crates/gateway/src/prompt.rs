@@ -94,7 +94,12 @@ impl Prompt {
         [&self.blocks()[..self.full_blocks()], &self.last_blocks_with(answer)].concat()
     }
 
-    /// The same, less the blocks that the prompt has filled.
+    /// The name of the last of those, which stands for the whole sequence.
+    pub(crate) fn name_with(&self, answer: &[TokenId]) -> BlockHash {
+        self.last_blocks_with(answer).pop().unwrap_or_else(|| self.name())
+    }
+
+    /// The names of that sequence's blocks, less the blocks that the prompt has filled.
     fn last_blocks_with(&self, more: &[TokenId]) -> Vec<BlockHash> {
         let full = self.full_blocks();
         let rest = self.tokens.copy_with(more, full * BLOCK_TOKENS);

@@ -62,12 +62,12 @@ pub struct Counters {
     pub streams_migrated: u64,
     pub migrations_called_off: u64,
     pub streams_adopted: u64,
-    pub logs_taken: u64,
-    pub backups_taken: u64,
-    pub logs_missing: u64,
-    pub swaps_lost: u64,
+    pub runs_lost: u64,
+    pub appends_without_room: u64,
+    pub requests_unlogged: u64,
     pub role_changes: u64,
     pub(crate) token_delay_seconds: Histogram,
+    pub(crate) commit_seconds: Histogram,
     pub(crate) cancel_seconds: Histogram,
     pub(crate) cancels_unconfirmed: u64,
     pub(crate) runs_out_of_order: u64,
@@ -104,7 +104,10 @@ impl Counters {
         metrics.counter("streams_migrated", "Running streams taken off a draining or slow worker", self.streams_migrated);
         metrics.counter("migrations_called_off", "Copies of a running stream that were begun and given up", self.migrations_called_off);
         metrics.counter("streams_adopted", "Resumed streams that went on where their worker had parked them", self.streams_adopted);
-        metrics.counters("takeovers", "outcome", "Retries that took their answer's log, or its backup, or found none, and swaps that another gateway won", [("log_taken", self.logs_taken), ("backup_taken", self.backups_taken), ("log_missing", self.logs_missing), ("swap_lost", self.swaps_lost)]);
+        metrics.counter("runs_lost", "Times that another gateway went on with an answer that this one was writing", self.runs_lost);
+        metrics.counter("appends_without_room", "Times that a stream paused, since the ID table had no room for its tokens", self.appends_without_room);
+        metrics.counter("requests_unlogged", "Requests with no ID that were admitted without the ID table, and cannot be resumed", self.requests_unlogged);
+        metrics.histogram("commit_time_seconds", "How long tokens waited for the ID table to commit them, sampled from one in 16", &self.commit_seconds);
         metrics.counter("role_changes", "Times that this gateway has given a worker the other stage", self.role_changes);
         metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", self.runs_out_of_order);
         metrics.counter("cancels_unconfirmed", "Cancels that the ID table, or a gateway that had the request, did not confirm in time", self.cancels_unconfirmed);

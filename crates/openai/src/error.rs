@@ -10,7 +10,7 @@ const fn row(code: Code) -> (u16, &'static str) {
         Code::InvalidRequest => (400, "invalid_request_error"),
         Code::InvalidApiKey => (401, "authentication_error"),
         Code::ModelNotFound | Code::NoSuchRoute => (404, "invalid_request_error"),
-        Code::Conflict | Code::Superseded => (409, "invalid_request_error"),
+        Code::Conflict | Code::Expired => (409, "invalid_request_error"),
         Code::TooLarge => (413, "invalid_request_error"),
         Code::Busy => (429, "rate_limit_error"),
         Code::Cancelled => (499, "cancelled_error"),
@@ -39,7 +39,7 @@ pub(crate) fn advise(error: &Error, headers: &mut HeaderMap) {
             headers.insert(const { HeaderName::from_static("retry-after-ms") }, wait);
         }
         // They retry 409 and 504 by themselves unless they are told not to.
-        Code::Conflict | Code::Superseded | Code::Timeout => {
+        Code::Conflict | Code::Expired | Code::Timeout => {
             headers.insert("x-should-retry", HeaderValue::from_static("false"));
         }
         _ => {}
@@ -52,7 +52,7 @@ pub(crate) fn to_anthropic_json(error: &Error) -> Value {
     json["type"] = "error".into();
     json["error"]["type"] = match error.code {
         Code::ModelNotFound | Code::NoSuchRoute => "not_found_error",
-        Code::Conflict | Code::Superseded => "conflict_error",
+        Code::Conflict | Code::Expired => "conflict_error",
         Code::TooLarge => "request_too_large",
         Code::Integrity => "api_error",
         Code::Unavailable => "overloaded_error",

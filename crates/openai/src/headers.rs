@@ -25,11 +25,11 @@ pub(crate) fn request_id(
 }
 
 pub(crate) fn checked_id(id: &[u8]) -> Result<String, Error> {
-    let is_allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"._:-".contains(byte);
+    let is_allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"._:-+/=".contains(byte);
     if !(1..=128).contains(&id.len()) || !id.iter().all(is_allowed) {
         return Err(Error::invalid(
             None,
-            "A request ID must be 1 to 128 of A-Z, a-z, 0-9 and `._:-`.",
+            "A request ID must be 1 to 128 of A-Z, a-z, 0-9 and `._:-+/=`.",
         ));
     }
     Ok(String::from_utf8_lossy(id).into_owned())

@@ -79,7 +79,10 @@ impl Receipt {
         for &Span { choice, to, .. } in &self.spans {
             let written = &mut choices[choice].written;
             written.place = written.place.max(to);
-            meter.iter_mut().for_each(|it| it.advance(choice, to));
+            if let Some(meter) = &mut meter {
+                meter.advance(choice, to);
+                written.note_billed(to);
+            }
         }
         // The prompt counts with the first choice's first token, whichever choice is written first.
         choices[0].written.place = choices[0].written.place.max(1);

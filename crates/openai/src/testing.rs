@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use baton_gateway::shell::WriteFence;
 use baton_gateway::shell::testing::LoneGateway;
 use baton_gateway::shell::{Dispatcher, GatewayShell};
-use baton_gateway::{ClientId, Cursor, Early, Error, Update};
+use baton_gateway::{ClientId, Cursor, Error, Update};
 use baton_protocol::table::Id;
 use baton_protocol::{
     BodyDigest, Message, RequestKey, RequestName, Tenant, TextEncoder, TokenId, Tokenizer,
@@ -124,7 +124,7 @@ impl Feed {
             let envelope =
                 Envelope::new(RequestName::of("id"), 0, Framing::IdFields, Usage::Omitted);
             let renderer = Renderer::new(Arc::new(model()), DIALECTS[0], envelope, None);
-            (dispatcher.listen(Early { id, has_new_id: true }), renderer)
+            (dispatcher.listen(id), renderer)
         };
         let serving = connection.serve(id.tenant).unwrap();
         let mut answer = Answer::new(choice(0), (1..choices).map(choice).collect(), serving);

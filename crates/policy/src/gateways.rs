@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{
-    CHECK_IN_INTERVAL, Call, CallerId, NodeId, Reply,
-};
+use baton_protocol::{CHECK_IN_INTERVAL, Call, CallerId, NodeId, Reply};
 
 /// A gateway that runs pings a worker that has been quiet for much less.
 const QUIET_MAX: Duration = Duration::from_secs(2);

@@ -15,6 +15,7 @@ mod log;
 mod meter;
 mod reading;
 mod sum;
+mod unbilled;
 
 pub use self::file::standard_socket;
 pub use self::line::VERSION;
@@ -22,3 +23,4 @@ pub use self::log::UsageLog;
 pub use self::meter::Meter;
 pub use self::reading::{Origin, Request};
 pub use self::sum::{BadLine, Sum, Total};
+pub use self::unbilled::Unbilled;

@@ -19,7 +19,7 @@ pub struct Request {
 }
 
 /// What all connections that read one answer have in common, at any gateway.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Origin {
     /// Names the answer. Its ID cannot, since that may be forgotten and used again.
     pub answer: u64,

@@ -1,11 +1,10 @@
-//! The time that a gateway spends on whole logs: replaying them, taking them in, and sending them to others.
+//! The time that a gateway spends on whole logs: reading them from elsewhere, and replaying them.
 
 use baton_protocol::Account;
 use rustc_hash::FxHashMap;
 
-/// Long logs share a link with cancels, so only so much of them goes to other gateways in one tick.
+/// A shorter log takes too little time to be refused for it.
 pub(crate) const LONG_LOG_TOKENS: usize = 8192;
-const LONG_LOG_TOKENS_PER_TICK_MAX: usize = 1 << 18;
 
 /// A replay copies its tokens into fresh memory. So many take about 10 ms, and deadlines wait for the next tick.
 pub(super) const REPLAYED_TOKENS_PER_TICK_MAX: usize = 1 << 22;
@@ -19,7 +18,6 @@ const RECALL_COST: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct LogWork {
-    long_log_tokens_this_tick: usize,
     /// One log can cost more than a tick allows, and later ticks pay for it.
     replayed_tokens_owed: usize,
     replayed_tokens_by_tenant: FxHashMap<Account, usize>,
@@ -33,14 +31,6 @@ impl LogWork {
 
     pub(crate) fn count_recall(&mut self, account: Account, tokens: usize, stop_strings: usize) {
         self.count_replay(account, recall_work(tokens, stop_strings));
-    }
-
-    /// Whether another gateway may have a log of that length now. If not, it asks the worker.
-    pub(crate) fn may_send_log(&mut self, tokens: usize) -> bool {
-        let is_long = tokens > LONG_LOG_TOKENS;
-        let has_room = self.long_log_tokens_this_tick < LONG_LOG_TOKENS_PER_TICK_MAX;
-        self.long_log_tokens_this_tick += if is_long && has_room { tokens } else { 0 };
-        !is_long || has_room
     }
 
     /// A share of this is measured in what is owed, since a tenant with one client can ask for all of it.
@@ -65,7 +55,6 @@ impl LogWork {
     }
 
     pub(super) fn tick(&mut self) {
-        self.long_log_tokens_this_tick = 0;
         let repaid =
             REPLAYED_TOKENS_PER_TICK_MAX.div_ceil(self.replayed_tokens_by_tenant.len().max(1));
         self.replayed_tokens_by_tenant.retain(|_, own| {

@@ -4,10 +4,6 @@ use baton_protocol::{Account, Class, PerClass};
 
 use super::accounts::Accounts;
 
-/// Tenants that take their floors in turn take a harmonic series. By the time that it comes to this many
-/// whole floors, the next is too small for a request.
-const FLOORS_MAX: usize = 8;
-
 pub(crate) const MEMORY_BYTES_DEFAULT: usize = 384 << 20;
 
 /// The memory for prompts and answers.
@@ -24,8 +20,6 @@ pub(crate) struct MemoryLimits {
     growth: usize,
     /// A paused answer frees nothing, so a few are charged for all that they can become, and finish.
     pub(super) prepaid: usize,
-    /// For the logs of ended answers that can be generated again.
-    pub(super) regenerable: usize,
 }
 
 impl MemoryLimits {
@@ -36,7 +30,6 @@ impl MemoryLimits {
             floor: bytes / 96,
             growth: bytes / 16,
             prepaid: bytes / 48,
-            regenerable: bytes / 24,
         }
     }
 
@@ -71,11 +64,6 @@ impl MemoryLimits {
             Class::Batch => accounts.total().bytes < limit && bytes_held(classes) < self.soft,
         };
         has_room || own + more <= accounts.share(account, floor)
-    }
-
-    /// The most that clients can come to hold.
-    pub(super) fn bytes_max(self) -> usize {
-        self.hard + FLOORS_MAX * self.floor
     }
 
     /// Memory cannot be taken back from a request, so batch requests may fill only half of it.

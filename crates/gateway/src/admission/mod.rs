@@ -16,7 +16,7 @@ mod tally;
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::{Account, Class, PerClass, Recovery};
+use baton_protocol::{Account, Class, PerClass};
 use rustc_hash::FxHashMap;
 
 use self::accounts::{Accounts, Usage};
@@ -194,19 +194,6 @@ impl Admission {
 
     pub(crate) fn bytes(&self) -> usize {
         memory::bytes_held(&self.classes)
-    }
-
-    /// What clients may hold and do not. The logs of requests that have ended have it meanwhile.
-    pub(crate) fn bytes_spare(&self) -> usize {
-        self.limits.bytes_max().saturating_sub(self.bytes())
-    }
-
-    /// Only a sampled answer is lost with its log, so no other is worth all that is spare.
-    pub(crate) fn bytes_for_logs(&self, recovery: Recovery) -> usize {
-        match recovery {
-            Recovery::Regenerate => self.bytes_spare().min(self.limits.regenerable),
-            Recovery::Continue | Recovery::Replay => self.bytes_spare(),
-        }
     }
 
     /// Whether one more request may look for new workers now.

@@ -1,29 +1,35 @@
-//! Events from the ID table: holds that are granted or revoked, swaps, cancels and the lease.
+//! Events from the ID table: holds that are granted or revoked, commits, reads, cancels and the lease.
 
 use std::time::Duration;
 
-use baton_ids::Event;
-use baton_protocol::Priority;
-use baton_protocol::table::{Leader, LeaseId, Reply, Sighting, Standing};
+use baton_ids::{Event, RunId};
+use baton_protocol::table::{Leader, Reply, Standing, Unbilled};
 
 use super::{Gateway, Phase};
+use crate::request::{Request, Slot, origin_of};
 use crate::{Action, ClientId, Code, Error, Update};
 
 impl Gateway {
     pub fn handle_table_up(&mut self, now: Duration, ordinal: usize) {
         self.ids.handle_link_up(now, ordinal);
-        self.quotas.handle_link_up(ordinal);
+        if ordinal < self.ids.replicas_per_shard() {
+            self.quotas.handle_link_up(ordinal);
+        }
         self.settle(now);
     }
 
     pub fn handle_table_down(&mut self, now: Duration, ordinal: usize) {
         self.ids.handle_link_down(now, ordinal);
-        self.quotas.handle_link_down(now, ordinal);
+        if ordinal < self.ids.replicas_per_shard() {
+            self.quotas.handle_link_down(now, ordinal);
+        }
         self.settle(now);
     }
 
     pub fn handle_table_reply(&mut self, now: Duration, ordinal: usize, reply: Reply) {
-        if let Reply::Standing(Some(Standing { leader: Leader::Me, .. })) = reply {
+        if let Reply::Standing(Some(Standing { leader: Leader::Me, .. })) = reply
+            && ordinal < self.ids.replicas_per_shard()
+        {
             self.quotas.note_leader(ordinal);
         }
         match reply {
@@ -34,16 +40,6 @@ impl Gateway {
             reply => self.ids.handle_reply(now, ordinal, reply),
         }
         self.settle(now);
-    }
-
-    /// See [`baton_ids::Client::handle_sighting`].
-    pub fn handle_sighting(
-        &mut self,
-        asked_at: Duration,
-        gateway: LeaseId,
-        sighting: Sighting,
-    ) -> bool {
-        self.ids.handle_sighting(asked_at, gateway, sighting)
     }
 
     /// Follows every event, and acts on what the table's client has decided.
@@ -60,39 +56,51 @@ impl Gateway {
         }
     }
 
+    /// Every token comes this way, so a running stream's are delivered with no more ado.
+    #[inline]
+    fn take_commit(&mut self, now: Duration, slot: Slot, run: RunId, length: u32) {
+        let Some(model) = self.requests.get(slot).map(Request::model) else { return };
+        let (requests, mut context) = self.split(now, model);
+        let request = requests.get_mut(slot).expect("it has just been found");
+        if !request.handle_committed(&mut context, run, length as usize) {
+            self.update(now, slot, |_, _| {});
+        }
+    }
+
     fn handle_table_event(&mut self, now: Duration, event: Event) {
+        #[cfg(feature = "sabotage")]
+        self.forge_outcome(now, &event);
         match event {
-            Event::Opened { key, owner } => {
-                self.update_key(now, key, |request, context| request.handle_opened(context, owner));
+            Event::Committed { slot, run, length } => {
+                self.take_commit(now, Slot(slot), run, length)
             }
-            Event::Swapped { key, version, result } => {
-                #[cfg(feature = "sabotage")]
-                let result = if self.wins_every_swap { Ok(()) } else { result };
-                self.update_key(now, key, |request, context| {
-                    request.handle_swapped(context, version, result)
-                });
+            Event::Lost { slot, run } => {
+                self.update(now, Slot(slot), |it, context| it.handle_lost(context, run));
             }
-            Event::Retried { key, owner } => {
-                self.follow_owner(key, &owner);
-                self.keep_cached(now, key);
+            Event::NoRoom { slot, run } => {
+                self.update(now, Slot(slot), |it, context| it.handle_no_room(context, run));
+            }
+            Event::Opened { key, summary } => {
+                self.update_key(now, key, |it, context| it.handle_opened(context, &summary));
+            }
+            Event::Read { key, summary, from, tokens, logprobs } => {
                 self.update_key(now, key, |it, context| {
-                    it.note_owner(Some(&owner));
-                    context.router.keep_log(now, &owner.into(), Priority::New);
+                    it.handle_read(context, &summary, from, (&tokens, &logprobs))
                 });
-            }
-            Event::Replaced { key, owner } => {
-                self.update_key(now, key, |it, context| it.handle_replaced(context, owner));
             }
             Event::Refused { key, error } => {
-                self.update_key(now, key, |it, context| {
-                    it.handle_not_opened(context, &error.into())
-                });
+                self.update_key(now, key, |it, context| it.handle_not_opened(context, error));
             }
             Event::Revoked { key, error } => {
-                let error = Error::from(error);
                 let others = self.clients.finished_with(key);
-                self.updates.extend(others.map(|it| (it, Update::Failed(error.clone()))));
-                self.update_key(now, key, |request, context| request.fail(context, &error));
+                self.updates.extend(others.map(|it| (it, Update::Failed(error.into()))));
+                self.update_key(now, key, |it, context| it.fail(context, &it.error_for(error)));
+            }
+            Event::Unbilled(unbilled) => {
+                let Unbilled { beginning, delivered: tokens } = *unbilled;
+                let origin = origin_of(&beginning);
+                let unbilled = |bill| Action::Bill(baton_usage::Unbilled { bill, origin, tokens });
+                self.actions.extend(beginning.bill.map(unbilled));
             }
             Event::CancelDone { id, result, took } => {
                 let (result, counters) =
@@ -104,11 +112,7 @@ impl Gateway {
             }
             Event::LookupDone { id, cancelled, begun } => {
                 let client = ClientId(id.0);
-                if let Some(refused) = self.refused.remove(&client) {
-                    if let Some(begun) = begun {
-                        self.renew(now, client, refused, begun);
-                    }
-                } else if self.held_back.contains_key(&client) {
+                if self.held_back.contains_key(&client) {
                     self.open_or_refuse(now, client, begun);
                 } else {
                     self.actions.push(Action::LookupDone(client, cancelled));

@@ -4,8 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use baton_ids::LookupId;
-use baton_protocol::Tenant;
-use baton_protocol::table::Begun;
+use baton_protocol::{BodyDigest, Tenant};
 use rustc_hash::FxHashSet;
 
 use super::Gateway;
@@ -71,12 +70,10 @@ impl Gateway {
     /// about it is sent nothing.
     fn has_begun(&self, chat: &Chat) -> bool {
         let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
-        let ended = self.retry_cache.get(chat.key);
         chat.resume_after.is_some_and(|it| it.tokens > 0)
             || chat.terms.is_part_of_resume
             || open.is_some_and(|it| it.counted_tokens() > 0)
             || (chat.terms.is_whole && open.is_some_and(|it| !it.log().tokens.is_empty()))
-            || ended.is_some_and(|it| it.body == chat.body && it.counted_tokens > 0)
     }
 
     /// Acts on the verdict for a request that has been held back. A limit refuses only new answers.
@@ -92,13 +89,18 @@ impl Gateway {
     }
 
     /// Lets go of a request that has had its verdict.
-    pub(super) fn open_or_refuse(&mut self, now: Duration, client: ClientId, begun: Option<Begun>) {
+    pub(super) fn open_or_refuse(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        begun: Option<BodyDigest>,
+    ) {
         let Arrival { mut chat, write_delay, at, refusal } =
             self.held_back.remove(&client).expect("it is let go once");
         let (claim, waited) = (Claim::of(&chat), now.saturating_sub(at));
         // It counts as finished while it is early, and its outcome would go uncounted.
         if self.clients.remove(client).is_some() {
-            match refusal.filter(|_| begun.is_none_or(|it| it.body != chat.body)) {
+            match refusal.filter(|_| begun != Some(chat.body)) {
                 None => {
                     chat.waited += waited;
                     chat.timeout = chat.timeout.map(|it| it.saturating_sub(waited));

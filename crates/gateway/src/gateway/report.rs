@@ -17,7 +17,6 @@ impl Gateway {
         metrics.gauge("requests_open", "Requests that have a client", self.requests.len());
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.models.known().map(|model| model.admission.bytes()).sum::<usize>());
-        metrics.gauge("retry_cache_bytes", "Memory that ended answers have, until clients need it", self.retry_cache.bytes());
         metrics.gauge("ids_refusing", "Whether it refuses the requests that bring an ID, since the ID table is new or does not answer", u8::from(self.ids.refusal(now).is_some()));
         metrics.gauge("cancels_refusing", "Whether it can confirm no cancel, for the same reasons", u8::from(self.ids.cancel_refusal(now).is_some()));
         metrics.gauge("lease_left_seconds", "How long its lease lasts if the ID table never answers again", self.ids.lease_left(now).unwrap_or_default().as_secs_f64());

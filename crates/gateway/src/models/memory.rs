@@ -4,8 +4,6 @@
 //! others do not claim. So a flood for one model takes what is idle, and nothing that another is using.
 //! A claim may always grow to an equal share. It then takes memory from the flood as that is released.
 
-use baton_protocol::Recovery;
-
 use super::{ModelId, Models};
 use crate::admission::{CLIENTS_MAX, MemoryLimits};
 
@@ -19,16 +17,6 @@ impl Models {
     pub(crate) fn set_memory(&mut self, bytes: usize) {
         self.memory_bytes = bytes;
         self.share_memory();
-    }
-
-    /// What clients may hold and do not.
-    pub(crate) fn bytes_spare(&self) -> usize {
-        self.all.iter().map(|model| model.admission.bytes_spare()).max().unwrap_or_default()
-    }
-
-    /// How much the logs of ended requests may hold. They share one cache, so one model's flood must not decide it.
-    pub(crate) fn bytes_for_logs(&self, recovery: Recovery) -> usize {
-        self.all.iter().map(|it| it.admission.bytes_for_logs(recovery)).max().unwrap_or_default()
     }
 
     /// Whether its streams are an equal share or more, among the models that have any. Only such a

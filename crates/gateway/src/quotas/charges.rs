@@ -5,10 +5,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::{RequestKey, Tenant};
+use baton_protocol::{RequestKey, StreamId, Tenant};
 
-use super::Claim;
 use super::ledger::MINUTE_S;
+use super::{Claim, Delivery};
 use crate::ClientId;
 
 #[derive(Default)]
@@ -19,6 +19,7 @@ pub(super) struct Charges {
 
 struct Charge {
     tenant: Tenant,
+    answer: Option<StreamId>,
     clients: usize,
     /// The furthest place that a client who has gone was sent, or that had been counted before these came.
     sent: u32,
@@ -32,6 +33,7 @@ struct Charge {
 pub(super) struct Refund {
     pub(super) tenant: Tenant,
     pub(super) key: RequestKey,
+    pub(super) answer: Option<StreamId>,
     /// So much of the answer still counts.
     pub(super) counted: u32,
     pub(super) seconds: Vec<(u64, u64)>,
@@ -41,6 +43,7 @@ impl Charges {
     pub(super) fn add_client(&mut self, client: ClientId, tenant: Tenant, key: RequestKey) {
         let new = Charge {
             tenant,
+            answer: None,
             clients: 0,
             sent: 0,
             counted: 0,
@@ -51,11 +54,13 @@ impl Charges {
         self.by_answer.entry(key).or_insert(new).clients += 1;
     }
 
-    /// Notes that so many `tokens` have counted, from that `place` on.
-    pub(super) fn add(&mut self, now: Duration, claim: &Claim, place: u32, tokens: u32) {
+    /// Notes that so many `tokens` of that delivery have counted.
+    pub(super) fn add(&mut self, now: Duration, claim: &Claim, delivery: Delivery, tokens: u32) {
         let Some(charge) = self.by_answer.get_mut(&claim.key).filter(|_| tokens > 0) else {
             return;
         };
+        let place = delivery.counted;
+        charge.answer = delivery.answer;
         if place != charge.counted {
             charge.sent = charge.sent.max(place);
             charge.seconds.clear();
@@ -69,7 +74,7 @@ impl Charges {
         }
     }
 
-    /// The client has gone, and was sent its answer up to that place.
+    /// The client has gone, and was sent its answer up to that place. `None` unless it was the last.
     pub(super) fn remove_client(&mut self, client: ClientId, sent: u32) -> Option<Refund> {
         let key = self.clients.remove(&client)?;
         let charge = self.by_answer.get_mut(&key).expect("it lasts as long as its clients");
@@ -77,15 +82,18 @@ impl Charges {
         if charge.clients > 0 {
             return None;
         }
-        let Charge { tenant, sent, counted, prompt_tokens, seconds, .. } =
-            self.by_answer.remove(&key).filter(|it| it.sent < it.counted)?;
+        let Charge { tenant, answer, sent, counted, prompt_tokens, seconds, .. } =
+            self.by_answer.remove(&key)?;
+        if sent >= counted {
+            return Some(Refund { tenant, key, answer, counted, seconds: Vec::new() });
+        }
         let mut left = u64::from(counted - sent) + if sent == 0 { prompt_tokens } else { 0 };
         let newest = seconds.into_iter().rev().map(|(second, tokens)| {
             let unsent = tokens.min(left);
             left -= unsent;
             (second, unsent)
         });
-        Some(Refund { tenant, key, counted: sent, seconds: newest.collect() })
+        Some(Refund { tenant, key, answer, counted: sent, seconds: newest.collect() })
     }
 }
 
@@ -106,7 +114,14 @@ mod tests {
         };
         (0..sent.len() as u64).for_each(|it| charges.add_client(ClientId(it), tenant, key));
         (0..3).for_each(|it| {
-            charges.add(Duration::from_secs(it.into()), &claim, place + 10 * it, 10)
+            let delivery = Delivery {
+                answer: None,
+                counted: place + 10 * it,
+                ready: 10,
+                starts_reader: false,
+                is_last: false,
+            };
+            charges.add(Duration::from_secs(it.into()), &claim, delivery, 10)
         });
         let mut clients = (0..).map(ClientId).zip(sent);
         let refund = clients.find_map(|(client, &sent)| charges.remove_client(client, sent));
@@ -120,6 +135,6 @@ mod tests {
         assert_eq!(refund_after(0, &[1]).unwrap(), [(2, 10), (1, 10), (0, 9)]);
         assert_eq!(refund_after(0, &[15, 0]).unwrap(), [(2, 10), (1, 5), (0, 0)]);
         assert_eq!(refund_after(50, &[0]).unwrap(), [(2, 10), (1, 10), (0, 10)]);
-        assert_eq!(refund_after(0, &[0, 30]), None);
+        assert_eq!(refund_after(0, &[0, 30]).unwrap(), []);
     }
 }

@@ -25,7 +25,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use baton_protocol::table::{Call, LeaseId, TableTime};
-use baton_protocol::{Forecast, RequestKey, Tenant};
+use baton_protocol::{Forecast, RequestKey, StreamId, Tenant};
 
 use self::account::Account;
 use self::charges::{Charges, Refund};
@@ -70,6 +70,8 @@ impl Claim {
 /// The tokens that a request would like to send.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery {
+    /// Its name, once it has a token.
+    pub(crate) answer: Option<StreamId>,
     /// How much of the answer has been counted before.
     pub(crate) counted: u32,
     /// How many more its log has.
@@ -172,7 +174,7 @@ impl Quotas {
         if balance.has_much_to_report() {
             self.report(now, claim.tenant);
         }
-        self.charges.add(now, claim, delivery.counted, grant.tokens);
+        self.charges.add(now, claim, delivery, grant.tokens);
         grant
     }
 
@@ -183,16 +185,17 @@ impl Quotas {
         }
     }
 
-    /// If it was its answer's last client, gives back what none was `sent`, and returns how much still counts.
+    /// If it was its answer's last client, gives back what none was `sent`, and returns that answer and how much of it still counts.
     pub(crate) fn remove_client(
         &mut self,
         client: ClientId,
         sent: u32,
-    ) -> Option<(RequestKey, u32)> {
-        let Refund { tenant, key, counted, seconds } = self.charges.remove_client(client, sent)?;
+    ) -> Option<(RequestKey, StreamId, u32)> {
+        let Refund { tenant, key, answer, counted, seconds } =
+            self.charges.remove_client(client, sent)?;
         let ledger = &mut self.accounts.get_mut(&tenant).expect("none is removed").balance.ledger;
         seconds.into_iter().for_each(|(second, tokens)| ledger.refund(second, tokens));
-        Some((key, counted))
+        Some((key, answer?, counted))
     }
 
     /// Frees whatever has been set aside for a request.
@@ -280,11 +283,11 @@ impl Quotas {
         self.verdicts.pop_front()
     }
 
-    /// Gives each call the date for its replica, so that nobody takes it for new if it is read late.
-    pub(crate) fn date_calls(&mut self, date_for: impl Fn(usize) -> Option<TableTime>) {
-        for (replica, call) in &mut self.calls {
+    /// Gives each call the date, so that nobody takes it for new if it is read late.
+    pub(crate) fn date_calls(&mut self, date: Option<TableTime>) {
+        for (_, call) in &mut self.calls {
             if let Call::Forecast { made_at, .. } = call {
-                *made_at = date_for(*replica);
+                *made_at = date;
             }
         }
     }

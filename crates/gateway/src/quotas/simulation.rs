@@ -209,8 +209,13 @@ impl Fleet {
             if self.ticks < ready_at {
                 return false;
             }
-            let delivery =
-                Delivery { counted: sent, ready: 1, starts_reader: is_starting, is_last: false };
+            let delivery = Delivery {
+                answer: None,
+                counted: sent,
+                ready: 1,
+                starts_reader: is_starting,
+                is_last: false,
+            };
             let grant = quotas.spend(now, claim, delivery);
             if grant.tokens > 0 {
                 let prompt = if sent == 0 { claim.prompt_tokens } else { 0 };

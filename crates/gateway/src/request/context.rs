@@ -2,21 +2,14 @@
 
 use std::time::Duration;
 
-use baton_protocol::peer::Log;
-use baton_protocol::{
-    AttemptId, Call, EngineDigest, Origin, PromptDigest, Rendering, StreamId, TtftObjective,
-};
+use baton_protocol::{AttemptId, Call, PromptDigest, StreamId, TtftObjective, mix};
 
 use crate::admission::Admission;
-use crate::backups::Backups;
-use crate::log_cipher::LogCipher;
-use crate::peers::Peers;
 use crate::quotas::Quotas;
 use crate::router::Router;
-use crate::signer::Signer;
 use crate::suspects::Suspects;
 use crate::telemetry::{ModelCounters, Telemetry};
-use crate::{Chat, ClientId, LinkId, Update};
+use crate::{Chat, ClientId, Update};
 
 /// What a request borrows for one event. None of its parts knows what a request is.
 pub(crate) struct Context<'a> {
@@ -31,11 +24,7 @@ pub(crate) struct Context<'a> {
     pub(crate) router: &'a mut Router,
     pub(crate) ids: &'a mut baton_ids::Client,
     pub(crate) quotas: &'a mut Quotas,
-    pub(crate) peers: &'a mut Peers,
-    pub(crate) backups: &'a mut Backups,
     pub(crate) suspects: &'a mut Suspects,
-    pub(crate) cipher: &'a LogCipher,
-    pub(crate) signer: &'a Signer,
     pub(crate) telemetry: &'a mut Telemetry,
     pub(crate) model_counters: &'a mut ModelCounters,
     pub(crate) updates: &'a mut Vec<(ClientId, Update)>,
@@ -48,10 +37,9 @@ impl Context<'_> {
         *self.serials
     }
 
-    /// Names the stream that an attempt begins on that decode.
-    pub(super) fn stream_of(&self, chat: &Chat, attempt: AttemptId, decode: LinkId) -> StreamId {
-        let engine_tag = self.router.engine(decode).map_or(0, EngineDigest::tag);
-        self.signer.name_stream(chat, (self.ids.lease(), attempt), engine_tag)
+    /// Names the stream that an attempt begins, so that no other gateway's has that name.
+    pub(super) fn stream_of(&self, attempt: AttemptId) -> StreamId {
+        StreamId(mix(self.ids.lease().get()) ^ attempt.0)
     }
 
     pub(super) fn is_suspect(&self, chat: &Chat) -> bool {
@@ -64,25 +52,6 @@ impl Context<'_> {
         if self.suspects.clear(tenant, body) {
             self.router.tell_a_hub(Call::Cleared(tenant, body));
         }
-    }
-
-    /// An answer belongs to what made its first token.
-    pub(super) fn origin_on(&self, chat: &Chat, decode: LinkId) -> Option<Origin> {
-        Some(self.origin_of(chat, self.router.engine(decode)?))
-    }
-
-    pub(super) fn origin_of(&self, chat: &Chat, engine: EngineDigest) -> Origin {
-        Origin { prompt: self.prompt_digest(chat), engine }
-    }
-
-    /// Another vocabulary or template has read the request.
-    pub(super) fn is_of_another_prompt(&self, chat: &Chat, log: &Log) -> bool {
-        log.origin.is_some_and(|it| it.prompt != self.prompt_digest(chat))
-    }
-
-    pub(super) fn rendering_of(&self, chat: &Chat) -> Option<Box<Rendering>> {
-        let time = chat.prompt.rendered_at()?;
-        Some(Box::new(Rendering { time, prompt: self.prompt_digest(chat) }))
     }
 
     pub(super) fn prompt_digest(&self, chat: &Chat) -> PromptDigest {

@@ -1,6 +1,6 @@
 //! The streams that a request has left, and that may yet spare it a new prefill.
 
-use baton_protocol::{AttemptId, NodeId};
+use baton_protocol::AttemptId;
 
 use super::Stream;
 use crate::LinkId;
@@ -11,8 +11,16 @@ pub(super) struct EarlierStreams {
     preempted: Option<Stream>,
     /// A stream whose worker is silent, until it or a later attempt makes a token.
     standby: Option<Stream>,
-    /// A worker that had the stream when its link broke, until another attempt makes a token.
-    parked_on: Option<NodeId>,
+    /// Why the stream that its hint names is worth asking for, until another attempt makes a token.
+    parked: Option<Parked>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Parked {
+    /// The stream was this request's until its link broke.
+    Own,
+    /// It wrote the log's last tokens, for whichever gateway.
+    Hinted,
 }
 
 impl EarlierStreams {
@@ -45,20 +53,15 @@ impl EarlierStreams {
         self.standby.take_if(|stream| stream.id == id && stream.decode == link)
     }
 
-    pub(super) fn park(&mut self, stream: Stream) {
-        self.parked_on = Some(stream.decode.node);
+    pub(super) fn park(&mut self, parked: Parked) {
+        self.parked = Some(parked);
     }
 
-    pub(super) fn parked_on(&self) -> Option<NodeId> {
-        self.parked_on
+    pub(super) fn parked(&self) -> Option<Parked> {
+        self.parked
     }
 
     pub(super) fn unpark(&mut self) {
-        self.parked_on = None;
-    }
-
-    /// The log has been replaced, so the pages that workers have kept no longer match it.
-    pub(super) fn forget_pages(&mut self) {
-        (self.preempted, self.parked_on) = (None, None);
+        self.parked = None;
     }
 }

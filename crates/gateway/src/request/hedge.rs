@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{AttemptId, NodeId, Priority, Recovery};
+use baton_protocol::{AttemptId, NodeId, Priority};
 
-use super::{Context, Miss, Request, State};
+use super::earlier_streams::Parked;
+use super::{Context, Request, State};
 use crate::LinkId;
 use crate::router::Route;
-use crate::takeover::Takeover;
 use crate::telemetry::Milestone;
 
 impl Request {
@@ -22,8 +22,6 @@ impl Request {
     pub(crate) fn handle_links_silent(&mut self, context: &mut Context, silent: &BTreeSet<NodeId>) {
         self.call_off_move(context);
         match self.state {
-            // Another worker would have to draw all of it again, and might draw otherwise.
-            State::Streaming(_) if self.details.chat.sampling.recovery == Recovery::Replay => {}
             State::Streaming(stream) if self.attempt_uses(silent) => {
                 self.note(context, Milestone::Moved("worker silent"), stream.decode);
                 self.details.retries.worker_lost();
@@ -37,11 +35,8 @@ impl Request {
 
     pub(crate) fn handle_links_lost(&mut self, context: &mut Context, lost: &BTreeSet<NodeId>) {
         let mut streams = self.details.earlier.standby().into_iter().chain(self.state.stream());
-        if let Some(stream) = streams.find(|it| lost.contains(&it.decode.node))
-            && self.priority == Priority::Running
-            && !matches!(self.takeover, Takeover::Reading { .. } | Takeover::Detaching { .. })
-        {
-            self.details.earlier.park(stream);
+        if streams.any(|it| lost.contains(&it.decode.node)) && self.priority == Priority::Running {
+            self.details.earlier.park(Parked::Own);
             self.details.retries.worker_lost();
         }
         if self.stands_by_on(lost) {
@@ -70,8 +65,8 @@ impl Request {
     fn leave_workers(&mut self, context: &mut Context, nodes: &BTreeSet<NodeId>) {
         match self.state {
             _ if !self.attempt_uses(nodes) => {}
-            State::Detaching(_) if self.details.earlier.parked_on().is_none() => {
-                self.miss_log(context, Miss::Silence)
+            State::Adopting(_) if self.details.earlier.parked().is_none() => {
+                self.miss_stream(context)
             }
             _ => self.retry_without(context, nodes),
         }

@@ -1,6 +1,6 @@
 //! Counts an answer's tokens against its tenant's limit as they are sent, and pauses it when that is used up.
 
-use baton_protocol::{Recovery, Tenant, Weight};
+use baton_protocol::{Tenant, Weight};
 
 use super::{Context, Request, State};
 use crate::quotas::{Claim, Delivery};
@@ -18,11 +18,16 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub(super) fn of(context: &mut Context, chat: &Chat, counted: u32) -> Option<Box<Self>> {
+    pub(super) fn of(context: &mut Context, chat: &Chat) -> Option<Box<Self>> {
         let claim = Claim::of(chat);
         context.quotas.limit_of(chat.tenant)?;
         context.quotas.begin(&claim);
-        Some(Box::new(Self { claim, counted, has_new_reader: false, is_paused: false }))
+        Some(Box::new(Self { claim, counted: 0, has_new_reader: false, is_paused: false }))
+    }
+
+    /// Another connection has been sent so many tokens, which counted then.
+    pub(super) fn skip(&mut self, tokens: u32) {
+        self.counted = self.counted.max(tokens);
     }
 }
 
@@ -43,7 +48,7 @@ impl Request {
         if context.quotas.limit_of(chat.tenant).is_none() {
             self.meter.take().inspect(|it| context.quotas.end(&it.claim));
         } else if self.meter.is_none() {
-            self.meter = Meter::of(context, chat, 0);
+            self.meter = Meter::of(context, chat);
         }
     }
 
@@ -53,7 +58,7 @@ impl Request {
         let Self { meter: Some(meter), answer, details, .. } = self else { return };
         let (claim, readers) = (&meter.claim, answer.places().len());
         meter.is_paused = false;
-        answer.start_newcomers(context, &details.chat, length);
+        answer.start_newcomers(context, length);
         // A reader's place has been checked against the log, so its client has had those tokens.
         let Some(furthest) = answer.places().max() else { return };
         let skipped = details.chat.resume_after.map_or(0, |it| it.tokens.min(furthest));
@@ -61,6 +66,7 @@ impl Request {
         meter.has_new_reader |= answer.places().len() > readers;
         let made = answer.log.tokens.len();
         let delivery = Delivery {
+            answer: answer.beginning.as_ref().map(|it| it.name),
             counted: meter.counted,
             ready: (made.min(length) as u32).saturating_sub(meter.counted),
             starts_reader: meter.has_new_reader,
@@ -80,15 +86,12 @@ impl Request {
 
     /// Whether it needs no worker for now, since its tokens could not be sent.
     pub(super) fn waits_for_limit(&self) -> bool {
-        self.meter.as_ref().is_some_and(|it| it.is_paused) && self.may_deliver()
+        self.meter.as_ref().is_some_and(|it| it.is_paused)
     }
 
-    /// Whether its stream is to end until the limit has room. One that would have to be drawn again
-    /// runs on into the log, since that could come out differently and fail it.
+    /// Whether its stream is to end until the limit has room.
     pub(super) fn must_stop_for_limit(&self) -> bool {
-        self.waits_for_limit()
-            && matches!(self.state, State::Streaming(_) | State::Moving(_))
-            && self.recovery() != Recovery::Replay
+        self.waits_for_limit() && matches!(self.state, State::Streaming(_) | State::Moving(_))
     }
 
     /// Gives up the stream of a paused answer.

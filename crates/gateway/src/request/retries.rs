@@ -45,8 +45,6 @@ struct Refusals {
     count: u32,
     of_prompt: u32,
     of_stream: u32,
-    /// It gave up a reservation to look for an earlier answer. Those pages may be in quarantine.
-    has_given_up_room: bool,
     /// A worker has refused it whose pool holds only a few such requests.
     needs_much_of_a_pool: bool,
     /// When a worker last said that it will have pages once some prompts have ended.
@@ -64,7 +62,6 @@ struct Faults {
     has_failed_a_fetch: bool,
     /// It was in mid-answer, so its client is waiting for its pages to be computed again.
     has_lost_its_worker: bool,
-    has_failed_in_engine: bool,
 }
 
 impl Retries {
@@ -168,13 +165,9 @@ impl Retries {
         self.refusals.owed_room_at
     }
 
-    pub(super) fn set_has_given_up_room(&mut self, has_given_up_room: bool) {
-        self.refusals.has_given_up_room = has_given_up_room;
-    }
-
     /// Whether pages should soon be free for it.
     pub(super) fn expects_room(&self) -> bool {
-        self.refusals.has_given_up_room || self.refusals.owed_room_at.is_some()
+        self.refusals.owed_room_at.is_some()
     }
 }
 
@@ -231,11 +224,6 @@ impl Retries {
     pub(super) fn take_retry_after_check(&mut self) -> bool {
         !mem::replace(&mut self.has_failed_a_check, true)
     }
-
-    /// The same, for a failure in an engine.
-    pub(super) fn take_retry_in_engine(&mut self) -> bool {
-        !mem::replace(&mut self.faults.has_failed_in_engine, true)
-    }
 }
 
 #[cfg(test)]
@@ -269,12 +257,10 @@ mod tests {
     }
 
     #[test]
-    fn a_token_restores_the_retry_in_an_engine_but_not_the_one_after_a_check() {
+    fn a_token_does_not_restore_the_retry_after_a_check() {
         let mut retries = Retries::default();
-        let take = |it: &mut Retries| (it.take_retry_in_engine(), it.take_retry_after_check());
-        assert_eq!(take(&mut retries), (true, true));
-        assert_eq!(take(&mut retries), (false, false));
+        assert!(retries.take_retry_after_check() && !retries.take_retry_after_check());
         retries.succeeded();
-        assert_eq!(take(&mut retries), (true, false));
+        assert!(!retries.take_retry_after_check());
     }
 }

@@ -1,6 +1,6 @@
 //! Sends a prefill only the tokens that it probably has no pages for, and any others when it asks.
 
-use baton_protocol::{BLOCK_TOKENS, Recovery, TokenId};
+use baton_protocol::{BLOCK_TOKENS, TokenId};
 
 use crate::router::Router;
 use crate::{Chat, LinkId};
@@ -33,9 +33,5 @@ pub(super) fn tokens_to_omit(
 }
 
 pub(super) fn tokens_to_prefill(chat: &Chat, log: &[TokenId], start: usize) -> Vec<TokenId> {
-    let log = match chat.sampling.recovery {
-        Recovery::Replay => &[][..],
-        Recovery::Regenerate | Recovery::Continue => log,
-    };
     chat.prompt.tokens().copy_with(log, start)
 }

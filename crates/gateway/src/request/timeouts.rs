@@ -4,10 +4,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::{FirstTokenLimit, Priority, QUEUE_WAIT_MAX, Recovery};
+use baton_protocol::{FirstTokenLimit, Priority, QUEUE_WAIT_MAX};
 
 use super::deadlines::{FIRST_TOKEN_LIMIT, REFUSE_AFTER};
-use super::detach::MISSING_LOG_WAIT_MAX;
 use super::{Context, Fill, Request, State};
 use crate::{Error, LinkId};
 
@@ -21,19 +20,14 @@ const QUEUE_TIMEOUT: Duration = QUEUE_WAIT_MAX.saturating_add(Duration::from_sec
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
-/// only where passes grow faster than the objective does, or while a log is drawn again.
+/// only where passes grow faster than the objective does.
 const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 
 /// A shorter batch prompt takes too little time to keep an interactive one out.
 const GIVES_WAY_FROM_TOKENS: usize = 32_768;
 
-/// A resume whose answer is being generated again has its status by then. A quicker one keeps a true
-/// status code, should it prove to be of another answer.
-const CATCHING_UP_AFTER: Duration = Duration::from_secs(4);
-
-/// So many are generated again well within the limit. If such a resume is late, a fault has made it so,
-/// and it gets its error in time.
-const SHORT_ANSWER_TOKENS: usize = 128;
+/// A first token that was allowed to be late has this long for its commit.
+const EXCUSED_COMMIT_MAX: Duration = Duration::from_secs(2);
 
 /// A turn waits for the worker that has its conversation for this part of the time that is allowed for
 /// those tokens. It asks seldom, since each try sends the names of all its pages.
@@ -53,7 +47,9 @@ impl Request {
         {
             context.router.transfer_is_silent(context.now, it.route, self.silence(context));
         }
-        if self.is_silent(context) {
+        if matches!(self.state, State::Adopting(_)) && self.is_adoption_late(context) {
+            self.miss_stream(context);
+        } else if self.is_silent(context) {
             self.retry_after_fault(context);
         }
         if !self.answer.has_every_reader_started() {
@@ -72,8 +68,13 @@ impl Request {
         (context.awake - self.heard_at).saturating_sub(context.inbox_delay)
     }
 
+    /// Whether a running stream has waited too long, for its worker or for the table.
+    pub(crate) fn is_overdue(&self, context: &Context) -> bool {
+        self.is_silent(context) || self.commits.is_overdue(context.awake)
+    }
+
     /// The watchdog.
-    pub(crate) fn is_silent(&self, context: &Context) -> bool {
+    fn is_silent(&self, context: &Context) -> bool {
         let silence = self.silence(context);
         if silence < TRANSFER_TIMEOUT {
             return false;
@@ -99,7 +100,7 @@ impl Request {
                 }
                 State::Streaming(it) => between_tokens(it.decode),
                 State::Moving(ref it) => between_tokens(it.from.decode),
-                State::Detaching(_) | State::Queued | State::Finished => Duration::MAX,
+                State::Adopting(_) | State::Queued | State::Finished => Duration::MAX,
             }
     }
 
@@ -146,46 +147,30 @@ impl Request {
     fn limit_first_tokens(&mut self, context: &mut Context) {
         let retries = &self.details.retries;
         let (faults, is_progressing) = (retries.faults(), retries.is_progressing(context.awake));
+        let waits_for_table = self.commits.waits_for_table();
         let is_on_its_way = match self.state {
             State::Filling(_, Fill::Accepted | Fill::Sent(_)) => faults == 0 || is_progressing,
             // Its prefix is on its way to prefill.
             State::Filling(_, Fill::Asked | Fill::Fetching) => is_progressing,
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
-            _ => self.takeover.is_swapping(),
+            _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
         };
-        // The excuse covers that token's swap too, for as long as any client waits for one.
-        let is_excused = !self.takeover.may_deliver()
+        let is_excused = waits_for_table
             && retries
                 .excused_token_at()
-                .is_some_and(|at| context.awake - at <= MISSING_LOG_WAIT_MAX);
+                .is_some_and(|at| context.awake - at <= EXCUSED_COMMIT_MAX);
         let gives_way = self.is_refused_when_late(context);
         let may_run_on = (self.may_overrun(context) && is_progressing && !gives_way) || is_excused;
         let (now, limit) =
             (context.awake, self.details.deadlines.first_token_limit(context.objective));
-        // A resume has had its first token. To end it would throw away the progress towards its next.
-        let is_catching_up = match self.recovery() {
-            Recovery::Regenerate => {
-                matches!(self.state, State::Streaming(_) | State::Moving(_))
-                    && self.takeover.may_deliver()
-                    && self.answer.log.tokens.len() + self.answer.tokens_behind_a_newcomer()
-                        > SHORT_ANSWER_TOKENS
-            }
-            Recovery::Replay => may_run_on,
-            Recovery::Continue => false,
-        };
-        if is_catching_up {
-            self.answer.announce_catching_up(context, now.saturating_sub(CATCHING_UP_AFTER));
-        }
-        let waits_for_table = self.takeover.is_swapping();
         let late = match waits_for_table {
-            true => Error::UNSWAPPED,
+            true => Error::UNCOMMITTED,
             false if gives_way && is_progressing => Error::busy(self.class),
             false => Error::NO_FIRST_TOKEN,
         };
         let (mut is_refused, mut is_late) = (false, false);
         self.answer.fail(context, |newcomer| {
-            let newcomer =
-                newcomer.filter(|it| now - it.since > REFUSE_AFTER && !it.is_catching_up)?;
+            let newcomer = newcomer.filter(|it| now - it.since > REFUSE_AFTER)?;
             if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
                 is_refused = true;
                 return Some(if faults > 0 { Error::STALLED } else { Error::busy(self.class) });
@@ -204,7 +189,7 @@ impl Request {
     /// It is batch work that has given way, and has no answer to lose. Its retry finds its passes cached.
     fn is_refused_when_late(&self, context: &Context) -> bool {
         let limit = self.state.transfer().map(|it| self.limit_at(context, it.route.source));
-        self.answer.log.origin.is_none()
+        self.answer.log.tokens.is_empty()
             && limit.is_some_and(|it| !it.may_overrun && it.may_give_way == Some(true))
     }
 
@@ -217,9 +202,7 @@ impl Request {
     /// How long that source may take over the prompt before the request is failed.
     pub(super) fn limit_at(&self, context: &Context, source: LinkId) -> FirstTokenLimit {
         let source = context.router.capabilities(source);
-        let is_replay = self.details.chat.sampling.recovery == Recovery::Replay
-            && !self.answer.log.tokens.is_empty();
-        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN || is_replay;
+        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN;
         let fails_at = self.details.deadlines.fails_at(context.objective);
         FirstTokenLimit {
             due_in: fails_at.saturating_sub(context.awake + context.router.delivery.margin()),

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, EngineDigest, Member, NodeId, Priority, Role};
+use baton_protocol::{AttemptId, Member, NodeId, Role};
 
 use super::worker::WorkerLink;
 use super::{Affinity, Router, Worker};
@@ -37,8 +37,6 @@ impl Router {
         let linked = self.links.get(worker).filter(|it| it.is_up()).map(|it| &it.member);
         let member = match self.listed.get(&worker).or(linked) {
             Some(member) => member.clone(),
-            // An event id names only the worker.
-            None if address.is_empty() => return Reach::Unreachable,
             // The address of a worker that has gone may be another's by now.
             None if self.listed.values().any(|it| it.address == *address) => {
                 return Reach::Unreachable;
@@ -54,38 +52,6 @@ impl Router {
             Some(info) if info.capabilities.parks => Reach::Linked(link.id),
             Some(_) => Reach::Unreachable,
         }
-    }
-
-    /// Tells a stream's worker to keep its log, and returns the link. If it must first be dialled, it hears the next reminder.
-    pub(crate) fn keep_log(
-        &mut self,
-        now: Duration,
-        stream: &baton_ids::Stream,
-        priority: Priority,
-    ) -> Option<LinkId> {
-        let Reach::Linked(link) = self.reach(now, stream.decode, &stream.decode_address) else {
-            return None;
-        };
-        self.tell(link, Call::Keep(stream.id, Some(priority)));
-        Some(link)
-    }
-
-    /// Whether the process at the end of that link still runs, and is not about to exit.
-    pub(crate) fn still_keeps_logs(&self, link: LinkId) -> bool {
-        self.capabilities(link).parks && self.links.get(link.node).is_some_and(|it| !it.is_draining)
-    }
-
-    /// It must run that engine, since it is taken to have made its logs.
-    pub(crate) fn takes_log(&self, link: LinkId, engine: EngineDigest) -> bool {
-        self.engine(link) == Some(engine) && self.capabilities(link).takes_logs == Some(true)
-    }
-
-    /// Any decode node that can keep a log of that engine, or else a prefill node that can decode.
-    pub(crate) fn choose_keeper(&self, engine: EngineDigest, attempt: AttemptId) -> Option<LinkId> {
-        let able = self.links.iter().filter(|it| it.takes_work() && it.can_do(Role::Decode));
-        let able = able.filter(|it| self.takes_log(it.id, engine));
-        let lot = Affinity::Random(attempt.0);
-        able.max_by_key(|it| (it.member.role == Role::Decode, lot.rank(it.id.node))).map(|it| it.id)
     }
 
     /// The prefill node that every gateway prefers for that affinity, if this one may have to dial it.

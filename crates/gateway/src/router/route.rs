@@ -70,8 +70,6 @@ pub(crate) struct Demand {
     pub(crate) avoid: Option<Route>,
     /// The one that began its answer, if no other may go on with it.
     pub(crate) engine: Option<EngineDigest>,
-    /// The only worker that may decode it.
-    pub(crate) decode: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

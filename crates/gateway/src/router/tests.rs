@@ -79,7 +79,6 @@ pub(super) fn demand_of(conversation: u64) -> Demand {
         connection: None,
         avoid: None,
         engine: None,
-        decode: None,
     }
 }
 

@@ -1,18 +1,16 @@
-//! The tasks that carry a gateway's links: to workers, to the ID table, and to and from other gateways.
+//! The tasks that carry a gateway's links, to workers and to the ID table.
 
 use std::io;
 use std::sync::Arc;
 
 use baton_ids::shell::{LinkEvent, keep_link};
 use baton_protocol::{MessageKind, Reply, peer};
-use baton_runtime::{Driver, Link, Pump, Purpose, Secret, net};
+use baton_runtime::{Driver, Pump, Purpose, Secret, net};
 use tokio::net::TcpListener;
 
 use super::GatewayShell;
 use super::replica_watch::ReplicaWatch;
-use crate::{LinkId, PeerLink};
-
-pub(super) const TO_A_GATEWAY: Purpose = Purpose::Calls(peer::GATEWAY.0);
+use crate::LinkId;
 
 pub(super) async fn run_worker_link(
     id: LinkId,
@@ -46,28 +44,6 @@ pub(super) async fn run_worker_link(
     driver.with(|shell, now| shell.gateway.handle_link_down(now, id, refused));
 }
 
-pub(super) async fn run_peer_link(
-    id: PeerLink,
-    address: Arc<str>,
-    pump: Pump,
-    secret: Secret,
-    driver: Driver<GatewayShell>,
-) {
-    if let Ok(connection) = net::dial_urgently(&address, &secret, TO_A_GATEWAY).await {
-        driver.with(|shell, _| shell.gateway.handle_peer_up(id));
-        let deliver = |replies: Vec<peer::Reply>| {
-            driver.with(|shell, now| {
-                for reply in replies {
-                    shell.received.add(MessageKind::Attempt);
-                    shell.gateway.handle_peer_reply(now, id, reply);
-                }
-            });
-        };
-        pump.run(connection, deliver).await;
-    }
-    driver.with(|shell, now| shell.gateway.handle_peer_down(now, id));
-}
-
 /// Keeps a link to each of the ID table's replicas, which are at these addresses, by ordinal.
 pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
     driver.with(|shell, _| shell.replica_watch = ReplicaWatch::new(&addresses));
@@ -95,21 +71,8 @@ pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
     }
 }
 
-/// Answers the calls of other gateways and of operators. Never returns.
-pub async fn answer_peers(listener: TcpListener, driver: Driver<GatewayShell>) {
-    let secret = driver.inspect(|shell| shell.secret.clone());
-    let answer = move |connection| async move {
-        let (link, pump) = Link::new();
-        let deliver = |calls: Vec<peer::Call>| {
-            driver.with(|shell, now| {
-                for call in calls {
-                    shell.received.add(MessageKind::Attempt);
-                    shell.sent.add(MessageKind::Attempt);
-                    link.send(&shell.gateway.handle_peer_call(now, call));
-                }
-            });
-        };
-        pump.run(connection, deliver).await
-    };
-    net::serve(listener, secret, TO_A_GATEWAY, answer).await;
+/// Shakes hands with whoever dials, and hangs up. That shows an operator that this gateway runs. Never returns.
+pub async fn answer_probes(listener: TcpListener, secret: Secret) {
+    let hang_up = |_| async { io::ErrorKind::ConnectionAborted.into() };
+    net::serve(listener, secret, Purpose::Calls(peer::GATEWAY.0), hang_up).await;
 }

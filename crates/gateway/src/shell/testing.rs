@@ -24,13 +24,13 @@ impl LoneGateway {
     pub fn start() -> Self {
         let me = Member::new("g0", Role::Gateway, "127.0.0.1:1");
         let lessee = Lessee { name: me.name.clone(), address: me.address.clone(), seat: None };
-        let (mut ids, now) = (Client::new(LeaseId::new(1), lessee, 1), Duration::ZERO);
+        let (mut ids, now) = (Client::new(LeaseId::new(1), lessee, 1, 1), Duration::ZERO);
         let mut table = Group::confirmed(now);
         ids.handle_link_up(now, 0);
         table.exchange(now, &mut [&mut ids]);
 
         let secret = Secret::new("");
-        let gateway = Gateway::new(me, ids, "model", TtftObjective::default(), &secret);
+        let gateway = Gateway::new(me, ids, "model", TtftObjective::default());
         let driver = start(gateway, secret, None).expect("a timer can be had");
         let lone = Self { driver: driver.clone(), table: Arc::new(Mutex::new(table)) };
         let table = lone.table.clone();
@@ -59,13 +59,13 @@ impl LoneGateway {
         table.handle_call(time, GATEWAY, Call::LookUp(vec![(0, key)]));
         table
             .poll_replies()
-            .any(|(_, reply)| matches!(reply, Reply::LookedUp(it, ..) if it == [(0, true)]))
+            .any(|(_, reply)| matches!(reply, Reply::LookedUp { cancelled, .. } if cancelled == [(0, true)]))
     }
 }
 
 /// The start of an answer whose prompt had so many tokens in a cache.
 pub fn start_with_cached(tokens: u32) -> Update {
     let mut cursor = Cursor::start(RequestKey([1; 16]), BodyDigest([2; 16]));
-    cursor.beginning.cached_tokens = tokens;
+    cursor.origin.cached_tokens = tokens;
     Update::Start(cursor)
 }

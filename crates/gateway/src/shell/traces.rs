@@ -107,8 +107,7 @@ impl Outcome {
                 Some(Self::Answered { prompt_tokens, completion_tokens })
             }
             Update::Failed(Error { code, .. }) => Some(Self::Failed(code)),
-            Update::CatchingUp
-            | Update::Paused
+            Update::Paused
             | Update::Skipped(_)
             | Update::Start(_)
             | Update::Tokens(_)

@@ -147,8 +147,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn choices_that_are_catching_up_have_their_status_and_only_their_tokens_wait_for_a_name()
-    {
+    async fn choices_that_are_paused_have_their_status_and_only_their_tokens_wait_for_a_name() {
         let (meter, _log, _file) = meter(2);
         let (feed, mut answer) = Feed::with_choices(2, Some(meter), WriteFence::default()).await;
         let start = |client| {
@@ -158,7 +157,7 @@ mod tests {
             );
             feed.gateway.tell(client, Update::Tokens(smallvec![TokenId(0)]));
         };
-        feed.gateway.tell(ClientId(0), Update::CatchingUp);
+        feed.gateway.tell(ClientId(0), Update::Paused);
         start(ClientId(1));
         timeout(Duration::from_secs(10), answer.status()).await.expect("it has no status").unwrap();
         let mut ready = poll_fn(|context| answer.poll_ready(context));

@@ -2,12 +2,12 @@
 
 use std::iter::repeat_n;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
-use baton_gateway::{Chat, Error, Terms};
+use baton_gateway::{Chat, Error, Retry, Terms};
 use baton_protocol::table::Id;
 use baton_protocol::{BLOCK_TOKENS, BlockHash, RequestKey, RequestName, Tenant};
 use baton_runtime::Mutex;
+use baton_usage::Meter;
 use http::HeaderValue;
 use http::header::CACHE_CONTROL;
 use serde_json::json;
@@ -31,39 +31,47 @@ use crate::vllm::Plan;
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
 
 impl Api {
+    /// A request that brought no ID gets another `id` if it must be served without the table.
     pub(super) async fn generate(
         &self,
-        id: &str,
+        id: &mut String,
         head: Result<Box<Generate>, Error>,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
     ) -> Result<Response, Error> {
         let mut head =
-            head.inspect_err(|error| self.gateway.count_failures(None, [(id, None, error)]))?;
+            head.inspect_err(|error| self.gateway.count_failures(None, [(&**id, None, error)]))?;
         let name = self.keys.name_of(head.tenant);
+        let mut is_unlogged = false;
         loop {
             let opened = match self.open(id, name.clone(), &mut head, body, connection).await {
                 Ok(opened) => opened,
                 Err(error) => {
-                    if let Some(digest) =
-                        head.digest.filter(|_| !head.has_new_id && error.invites_retry())
-                    {
-                        self.gateway
-                            .keep_answer((Id::new(head.tenant, id), digest), head.model.clone());
-                    }
                     let error = self.unless_cancelled(error, id, &head, body).await;
-                    self.gateway.count_failures(head.model, [(id, name, &error)]);
+                    self.gateway.count_failures(head.model, [(&**id, name, &error)]);
                     return Err(error);
                 }
             };
             match Self::begin(opened, head.sender(), connection).await {
-                Err(Error { render_at: time @ Some(_), .. })
-                    if time != head.render_at && head.kept_body.is_some() =>
+                Err(Error { retry: Some(Retry::RenderedAt(time)), .. })
+                    if Some(time) != head.render_at && head.kept_body.is_some() =>
                 {
-                    head.render_at = time
+                    head.render_at = Some(time)
+                }
+                Err(Error { retry: Some(Retry::Unlogged { cached_tokens_max }), .. })
+                    if head.kept_prompt.is_some() =>
+                {
+                    *id = self.maker.unlogged(head.tenant);
+                    (is_unlogged, head.terms.cached_tokens_max) = (true, cached_tokens_max);
                 }
                 Err(error) => return Err(self.unless_cancelled(error, id, &head, body).await),
-                begun => return begun,
+                Ok(mut response) => {
+                    if is_unlogged {
+                        let no = HeaderValue::from_static("false");
+                        response.headers_mut().insert("x-baton-resumable", no);
+                    }
+                    return Ok(response);
+                }
             }
         }
     }
@@ -132,10 +140,18 @@ impl Api {
         connection: &Arc<Connection>,
     ) -> Result<(Box<Answer>, Framing, Option<Lease>), Error> {
         let Generate { dialect, tenant, .. } = *head;
-        let whole_id @ Id { key, made_up, .. } = Id::new(tenant, id);
+        let whole_id @ Id { key, unlogged, .. } = Id::new(tenant, id);
         let mut early = None;
-        let Parsed { model, ask, prompt, digest, plan, waited } =
-            self.read_in_time(head, whole_id, body, connection, &mut early).await?;
+        let parsed = match head.kept_prompt.take() {
+            Some(kept) => Parsed { waited: head.read_at.elapsed(), ..*kept },
+            None => {
+                let parsed =
+                    self.read_in_time(head, whole_id, body, connection, &mut early).await?;
+                head.kept_prompt = head.has_new_id.then(|| Box::new(parsed.clone()));
+                parsed
+            }
+        };
+        let Parsed { model, ask, prompt, digest, plan, waited } = parsed;
         self.check_usage_log(head)?;
 
         // Admission counts only tokens, and a schema may be far larger.
@@ -148,14 +164,13 @@ impl Api {
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let class = head.terms.class.max(ask.tier.unwrap_or_default());
         let tier = (ask.tier.is_some() || class.is_batch()).then_some(class);
-        let read_at = Some(self.gateway.now().saturating_sub(head.read_at.elapsed()));
         let mut chat = Chat {
             model: model.name.clone(),
             tenant,
-            terms: Terms { class, is_whole: !ask.stream, read_at, ..head.terms },
+            terms: Terms { class, is_whole: !ask.stream, ..head.terms },
             key,
             has_new_id: head.has_new_id,
-            made_up,
+            unlogged,
             body: digest,
             prompt,
             max_tokens: ask.max_tokens,
@@ -169,8 +184,8 @@ impl Api {
             waited,
             timeout: head.time_left(),
             connection: head.is_multiplexed.then(|| connection.number()),
+            bill: None,
         };
-        let subscribe = |chat| self.gateway.subscribe(id, tenant_name.clone(), head.parent, chat);
         let renderer = |skipped| {
             Self::renderer(
                 &model,
@@ -180,7 +195,11 @@ impl Api {
             )
         };
         let skipped = head.skipped(plan.as_ref().map_or(1, |it| it.choices.into()));
-        let meter = self.meter(id, &tenant_name, &chat, &skipped);
+        let usage = self.usage_of(id, &tenant_name, &chat, &skipped);
+        let subscribe = |mut chat: Chat| {
+            chat.bill = usage.as_ref().map(|it| it.bill(chat.sampling.choice.unwrap_or(0)));
+            self.gateway.subscribe(id, tenant_name.clone(), head.parent, chat)
+        };
         let mut answer = if let Some(plan) = plan {
             let choices =
                 Self::choices(&model, chat, plan, head, connection, renderer)?.into_iter();
@@ -198,6 +217,7 @@ impl Api {
             Answer::new((subscribe(chat), renderer), Vec::new(), serving)
         };
         early.into_iter().for_each(Listener::hand_over);
+        let meter = self.usage_log.as_ref().zip(usage).map(|(log, usage)| Meter::new(log, usage));
         if meter.is_some() || self.keys.has_limit(tenant) {
             answer.count(meter, &skipped, &connection.socket);
         }
@@ -224,12 +244,9 @@ impl Api {
         let choices = Choices::new(count, head.resume_after.clone(), tables.collect())?;
         let places = choices.places.0.clone();
         let shared = Arc::new(Mutex::new(Shared { choices, _lease: Some(lease) }));
-        let came_at =
-            UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(head.read_at.elapsed());
         let choice = |(index, (mut chat, plan)): (usize, (Chat, Plan))| {
             chat.resume_after = places[index].map(|it| it.id);
             chat.terms.is_part_of_resume = places.iter().any(Option::is_some);
-            chat.terms.came_at = (count > 1).then_some(came_at);
             if index > 0 {
                 chat.terms.first_choice = Some(chat.key);
                 chat.key = chat.key.of_choice(chat.body, index as u8);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_gateway::shell::traces::Parent;
 use baton_gateway::{Error, Terms};
-use baton_protocol::{BodyDigest, LocalTime, Tenant};
+use baton_protocol::{LocalTime, Tenant};
 use baton_runtime::Mutex;
 use bytes::Bytes;
 use http::Version;
@@ -13,6 +13,7 @@ use http::request::Parts;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::prompt::Parsed;
 use crate::body::Buffer;
 use crate::dialect::{Dialect, Framing, Places};
 use crate::headers;
@@ -29,8 +30,6 @@ pub(super) struct Generate {
     /// Known once its body has been read.
     pub(super) model: Option<Arc<str>>,
     pub(super) model_key: ModelKey,
-    /// Known once its body has been parsed, or has been read and refused.
-    pub(super) digest: Option<BodyDigest>,
     pub(super) has_new_id: bool,
     pub(super) announced_bytes: usize,
     pub(super) arrived: Instant,
@@ -55,6 +54,8 @@ pub(super) struct Generate {
     pub(super) kept_body: Option<(Arc<Buffer>, Lease)>,
     /// When that answer's prompt was rendered, once this one is known to differ.
     pub(super) render_at: Option<LocalTime>,
+    /// The prompt of a request that brought no ID, in case it must be sent again without the table.
+    pub(super) kept_prompt: Option<Box<Parsed>>,
 }
 
 impl Generate {
@@ -101,7 +102,6 @@ impl Generate {
             terms,
             model: None,
             model_key: ModelKey::default(),
-            digest: None,
             has_new_id: id.is_none(),
             announced_bytes: headers::content_length(&head.headers).unwrap_or(0),
             arrived,
@@ -118,6 +118,7 @@ impl Generate {
             serving: None,
             kept_body: None,
             render_at: None,
+            kept_prompt: None,
         }))
     }
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_gateway::Error;
 use baton_gateway::shell::{Dispatcher, Subscription};
-use baton_gateway::{Early, Error};
 use baton_protocol::Tenant;
+use baton_protocol::table::Id;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -33,13 +34,9 @@ impl Listener {
         take_turn(&OPENS[usize::from(tenant.0[0])]).await;
     }
 
-    pub(super) fn new(
-        gateway: &Arc<Dispatcher>,
-        early: Early,
-        memory: &Memory,
-    ) -> Result<Self, Error> {
-        let lease = memory.lease(Some(early.id.tenant), LISTENER_BYTES)?;
-        Ok(Self(Some((gateway.listen(early), lease))))
+    pub(super) fn new(gateway: &Arc<Dispatcher>, id: Id, memory: &Memory) -> Result<Self, Error> {
+        let lease = memory.lease(Some(id.tenant), LISTENER_BYTES)?;
+        Ok(Self(Some((gateway.listen(id), lease))))
     }
 
     pub(super) async fn failure(&mut self) -> Error {

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use baton_gateway::shell::Dispatcher;
 use baton_gateway::{Code, Error, Maker, Terms};
+use baton_protocol::table::Id;
 use baton_protocol::{Account, Tenant, Weight};
 use baton_usage::UsageLog;
 use http::request::Parts;
@@ -76,7 +77,7 @@ impl Api {
         let needs_key = head.uri.path().starts_with("/v1/") || head.uri.path() == TOKENIZE;
         let payer = tenant.as_ref().ok().map(|it| it.0).filter(|_| needs_key);
         let weight = tenant.as_ref().map(|it| it.1.weight).unwrap_or_default();
-        let made_up = || self.maker.make_up(payer.unwrap_or(Tenant([0; 16])), rand::random());
+        let made_up = || Id::make_up(rand::random());
         let id = headers::request_id(&head.headers, self.id_header.as_ref());
         let route =
             self.find_route(head, tenant, id.as_ref().map(Option::as_deref).map_err(Error::clone));
@@ -127,7 +128,7 @@ impl Api {
 
     pub(crate) async fn respond(
         &self,
-        Call { id, is_anthropics, route, .. }: Call,
+        Call { mut id, is_anthropics, route, .. }: Call,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
     ) -> Response {
@@ -135,7 +136,7 @@ impl Api {
             Ok(Route::Generate(Ok(head))) if head.dialect.only_counts() => {
                 Box::pin(self.count(&id, head, body, connection)).await
             }
-            Ok(Route::Generate(head)) => self.generate(&id, head, body, connection).await,
+            Ok(Route::Generate(head)) => self.generate(&mut id, head, body, connection).await,
             Ok(Route::Tokenize(head)) => Box::pin(self.tokenize(head, body, connection)).await,
             Ok(Route::Cancel(cancel)) => {
                 body::discard_during(body, cancel.respond(connection)).await

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::{Code, Early, Error, Prompt};
+use baton_gateway::{Code, Error, Prompt};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, Recovery, RequestKey};
 use tokio::sync::Notify;
@@ -24,6 +24,7 @@ use crate::{Encoder, Model};
 const CANCELS_UNHEARD_MAX: Duration = Duration::from_millis(20);
 
 /// What is worked out from a body.
+#[derive(Clone)]
 pub(super) struct Parsed {
     pub(super) model: Arc<Model>,
     pub(super) ask: Ask,
@@ -72,16 +73,9 @@ impl Api {
                 }
             };
             is_read.notify_one();
-            let retried = read.as_ref().ok().filter(|_| !has_new_id).map(|it| it.0.clone());
             let parsed = match self.wait_for_permit(head, read).await {
                 Ok((bytes, lease)) => self.parse(head, id.key, bytes, lease).await,
                 Err(error) => Err(error),
-            };
-            head.digest = match &parsed {
-                Ok(parsed) => Some(parsed.digest),
-                Err(error) => retried
-                    .filter(|_| error.invites_retry())
-                    .map(|it| BodyDigest::of(head.dialect.route(), &it)),
             };
             Ok(Parsed { waited: head.read_at.elapsed(), ..parsed? })
         };
@@ -92,7 +86,7 @@ impl Api {
                 () = is_read.notified() => {}
                 () = Listener::wait_for_turn(id.tenant) => {}
             }
-            match Listener::new(&self.gateway, Early { id, has_new_id }, connection.memory()) {
+            match Listener::new(&self.gateway, id, connection.memory()) {
                 Ok(listener) => early.insert(listener).failure().await,
                 Err(error) => error,
             }
@@ -100,7 +94,8 @@ impl Api {
         tokio::select! {
             biased;
             parsed = parse => parsed,
-            error = cancelled => Err(error),
+            // No client knows a made-up ID yet, so none can cancel it.
+            error = cancelled, if !has_new_id => Err(error),
         }
     }
 

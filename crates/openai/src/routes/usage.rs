@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_gateway::{Chat, Error};
 use baton_protocol::Tenant;
-use baton_usage::{Meter, Request, UsageLog};
+use baton_usage::{Request, UsageLog};
 
 use super::Api;
 use super::head::Generate;
@@ -24,23 +24,21 @@ impl Api {
         }
     }
 
-    /// None without a usage log.
-    pub(super) fn meter(
+    /// What the usage log says of a request. None without a usage log.
+    pub(super) fn usage_of(
         &self,
         id: &str,
         tenant_name: &Option<Arc<str>>,
         chat: &Chat,
         skipped: &[u32],
-    ) -> Option<Meter> {
-        let log = self.usage_log.as_ref()?;
-        let request = Request {
+    ) -> Option<Request> {
+        self.usage_log.as_ref().map(|_| Request {
             tenant: tenant_name.clone().unwrap_or_else(|| pseudonym(chat.tenant)),
             model: (*chat.model).into(),
             id: id.into(),
             prompt_tokens: chat.prompt.tokens().len() as u32,
             skipped: skipped.into(),
-        };
-        Some(Meter::new(log, request))
+        })
     }
 }
 

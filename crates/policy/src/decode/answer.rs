@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_protocol::{
-    Account, BlockHash, CallerId, Detach, Failure, Owner, ParkedLog, Priority, Reply, RequestKey, Reserve,
-    Standing, StreamId,
+    Account, BlockHash, CallerId, Detach, Failure, Owner, ParkedLog, Priority, Reply, RequestKey,
+    Reserve, Standing, StreamId,
 };
 
 /// All of a stream but its pages. It has none of the prompt's tokens.
@@ -66,7 +66,6 @@ impl Answer {
     fn is_named_by(&self, detach: &Detach) -> bool {
         (self.id, self.key) == (detach.stream, detach.key)
     }
-
 }
 
 /// Takes a stream from its gateway, and answers with its log. One that is running goes on for the

@@ -7,9 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{
-    CallerId, Detach, Logprobs, Owner, RESUME_WINDOW, RequestKey, StreamId,
-};
+use baton_protocol::{CallerId, Detach, Logprobs, Owner, RESUME_WINDOW, RequestKey, StreamId};
 use rustc_hash::FxHashMap;
 
 use super::answer::{Answer, Reader};

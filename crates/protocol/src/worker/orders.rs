@@ -9,8 +9,8 @@ use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
 use crate::{
-    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId, RequestKey,
-    Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
+    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId, RequestKey, Sampling,
+    StreamId, Tenant, TokenId, Weight, packed, text,
 };
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long

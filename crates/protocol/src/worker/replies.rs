@@ -9,7 +9,9 @@ use serde::Deserialize;
 use super::info::WorkerInfo;
 use super::load::Load;
 use super::orders::Destination;
-use crate::{AttemptId, BlockHash, BodyDigest, Finish, Logprobs, NodeId, Tenant, TokenId, packed, text};
+use crate::{
+    AttemptId, BlockHash, BodyDigest, Finish, Logprobs, NodeId, Tenant, TokenId, packed, text,
+};
 
 /// To a gateway.
 #[derive(Clone, Debug, Encode, Decode, Deserialize)]

@@ -257,7 +257,11 @@ fn an_orphan_ends_only_for_a_stream_that_goes_on_with_its_answer() {
         let mut worker = streaming();
         worker.hang_up(NOW, GATEWAY);
         let Call::Reserve(retry) = reserve(1, 0) else { unreachable!() };
-        worker.call(NOW, OTHER_GATEWAY, Call::Reserve(Reserve { tokens, stream: StreamId(2), ..retry }));
+        worker.call(
+            NOW,
+            OTHER_GATEWAY,
+            Call::Reserve(Reserve { tokens, stream: StreamId(2), ..retry }),
+        );
         assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), goes_on));
     }
 }

@@ -120,7 +120,7 @@ impl<'a> Choice<'a> {
     /// The workers that could decode from that source's pages. There is at least one. They are in its
     /// zone, unless only other zones have a healthy one with room.
     fn decodes(self, source: Candidate<'a>, column: Option<usize>) -> Result<Decodes<'a>, NoRoute> {
-        if let Some(only) = self.demand.decode.or(self.last_worker) {
+        if let Some(only) = self.last_worker {
             let only = self.usable(only).filter(|&it| self.can_send(source, it));
             let only = only.filter(|&it| self.could_hold(it));
             return only.map(|(it, _)| smallvec![it]).ok_or(NoRoute::NoWorkers);

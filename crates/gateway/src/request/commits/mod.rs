@@ -1,0 +1,316 @@
+//! How much of an answer the ID table has committed, and whether this gateway is the one that adds to it.
+//!
+//! A token is delivered only once it is committed, and whoever commits the next token owns the answer.
+//!
+//! ```text
+//! Opening ──▶ Following ── no writer, or the log has stopped growing ──▶ Writing ◀──▶ OutOfRoom
+//!    │            ▲                                                         │
+//!    ▼            └───────── another run has won, or took the stream ───────┘
+//! Unlogged
+//! ```
+//!
+//! A *run* is one attempt to extend the committed log. [`Commits`] only decides: it is told what the table
+//! has said and the time, and [`super::table`] carries out its [`Step`]s. Lengths count positions, of which
+//! an ending takes one.
+
+use std::time::Duration;
+
+/// A stream waits this long for the table, whatever the cause. It can then be resumed.
+const TABLE_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// A follower leaves a writer this long to add a token, unless its model is slower.
+pub(super) const STALL_MIN: Duration = Duration::from_millis(250);
+
+/// That time doubles with each lost run, so that duplicates of a slow stream stop taking it from each other.
+const DOUBLINGS_MAX: u8 = 5;
+
+/// Half of the gateway's tick, so that a follower reads at every tick.
+const READ_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A writer with nothing to append reads this often, in case another gateway has gone on meanwhile.
+const IDLE_READ_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A read that has had no reply for this long is made again.
+const READ_TIMEOUT: Duration = Duration::from_millis(150);
+
+const ROOM_BACKOFF: Duration = Duration::from_millis(250);
+
+/// `R` names a run.
+pub(super) struct Commits<R> {
+    role: Role<R>,
+    /// So much of this gateway's log is committed.
+    length: u32,
+    /// Since when the table has owed it a commit or a read.
+    waiting_since: Duration,
+    /// What only a change of role or a read needs, out of the way of the tokens.
+    view: Box<View>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role<R> {
+    /// The table has yet to say whether the ID has an answer.
+    Opening,
+    Following,
+    /// The run has been given the log up to `appended`.
+    Writing {
+        run: R,
+        appended: u32,
+        has_won: bool,
+    },
+    /// The table had no room for its tail. It begins another run then.
+    OutOfRoom {
+        until: Duration,
+    },
+    /// No table has its ID, so it waits for no commit.
+    Unlogged,
+}
+
+/// What it knows of the log in the table.
+struct View {
+    length: u32,
+    /// Another run may be adding to it.
+    has_writer: bool,
+    /// For how long it has not grown, counting only time in which the table commits.
+    idle: Duration,
+    /// Its own last run ended here. Whoever ended it is the writer, though the table may not say so yet.
+    lost_at: Option<u32>,
+    lost_runs: u8,
+    stall: Duration,
+    /// No append has won since one found no room.
+    lacks_room: bool,
+    read_at: Duration,
+    next_read_at: Duration,
+}
+
+/// What an open or a read says of the log.
+#[derive(Clone, Copy)]
+pub(super) struct Sight {
+    pub(super) length: usize,
+    pub(super) has_writer: bool,
+}
+
+/// What a request is to do next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Step {
+    Wait,
+    /// Read the log, from what is committed here.
+    Read,
+    /// Begin a run, and [say so](Commits::begin).
+    Begin,
+    /// End the clients' answers, since the table has been waited for too long.
+    GiveUp,
+}
+
+impl<R: Copy + PartialEq> Commits<R> {
+    pub(super) fn new(is_logged: bool) -> Self {
+        let view = Box::new(View {
+            length: 0,
+            has_writer: false,
+            idle: Duration::ZERO,
+            lost_at: None,
+            lost_runs: 0,
+            stall: STALL_MIN,
+            lacks_room: false,
+            read_at: Duration::ZERO,
+            next_read_at: Duration::ZERO,
+        });
+        let role = if is_logged { Role::Opening } else { Role::Unlogged };
+        Self { role, length: 0, waiting_since: Duration::ZERO, view }
+    }
+
+    /// So much of the log may be delivered.
+    #[inline]
+    pub(super) fn deliverable(&self) -> usize {
+        if self.is_unlogged() { usize::MAX } else { self.length as usize }
+    }
+
+    #[inline]
+    pub(super) fn is_unlogged(&self) -> bool {
+        matches!(self.role, Role::Unlogged)
+    }
+
+    pub(super) fn is_opening(&self) -> bool {
+        self.role == Role::Opening
+    }
+
+    pub(super) fn is_following(&self) -> bool {
+        self.role == Role::Following
+    }
+
+    /// Whether workers may make its next tokens.
+    pub(super) fn is_writing(&self) -> bool {
+        matches!(self.role, Role::Writing { has_won: true, .. } | Role::Unlogged)
+            || (self.run().is_some() && !self.view.lacks_room)
+    }
+
+    /// Whether another gateway was writing the answer when this one last looked.
+    pub(super) fn has_another_writer(&self) -> bool {
+        self.view.has_writer
+    }
+
+    pub(super) fn idle(&self) -> Duration {
+        self.view.idle
+    }
+
+    /// Whether an open or an append has yet to be answered.
+    pub(super) fn waits_for_table(&self) -> bool {
+        match self.role {
+            Role::Opening | Role::OutOfRoom { .. } => true,
+            Role::Writing { appended, .. } => appended > self.length,
+            Role::Following | Role::Unlogged => false,
+        }
+    }
+
+    pub(super) fn is_overdue(&self, now: Duration) -> bool {
+        let is_owed = self.is_following() || (self.waits_for_table() && !self.is_opening());
+        is_owed && now - self.waiting_since > TABLE_WAIT_MAX
+    }
+
+    /// Decides the next step of an answer whose ending is not committed. One that `is_streaming` learns of
+    /// another run from its own appends, and need not read.
+    pub(super) fn step(&mut self, now: Duration, is_streaming: bool) -> Step {
+        match self.role {
+            _ if self.is_overdue(now) => Step::GiveUp,
+            Role::Following if self.length == self.view.length && self.view.is_abandoned() => {
+                Step::Begin
+            }
+            Role::OutOfRoom { until } if now >= until => Step::Begin,
+            Role::Following => self.view.take_read(now),
+            Role::Writing { .. } if !is_streaming && !self.waits_for_table() => {
+                self.view.take_read(now)
+            }
+            _ => Step::Wait,
+        }
+    }
+
+    /// The gateway itself is what keeps it from reading, so that time is not held against the table.
+    pub(super) fn pause(&mut self, now: Duration) {
+        (self.waiting_since, self.view.read_at) = (now, now);
+    }
+}
+
+/// Following.
+impl<R: Copy + PartialEq> Commits<R> {
+    /// The ID is open. Its log had not grown for `idle`, and a writer is to be left `stall` for a token.
+    pub(super) fn opened(&mut self, now: Duration, sight: Sight, idle: Duration, stall: Duration) {
+        let view = &mut *self.view;
+        (view.length, view.has_writer) = (sight.length as u32, sight.has_writer);
+        (view.idle, view.stall) = (idle, stall);
+        self.follow(now);
+    }
+
+    /// Takes note of a read. `is_committing`: a writer could have added to the log since the last one.
+    pub(super) fn saw(&mut self, now: Duration, sight: Sight, is_committing: bool) {
+        let (is_following, view) = (self.is_following(), &mut *self.view);
+        let (length, known) = (sight.length as u32, view.length.max(self.length));
+        let passed = now - std::mem::replace(&mut view.read_at, now);
+        if length > known {
+            (view.length, view.idle) = (length, Duration::ZERO);
+        } else if length == known && is_committing {
+            view.idle += passed.min(READ_TIMEOUT);
+        }
+        // A replica that lags says nothing new.
+        if length >= known {
+            view.has_writer = sight.has_writer && (is_following || view.has_writer);
+        }
+        if is_following && (length > known || is_committing) {
+            self.waiting_since = now;
+        }
+        let is_watching = is_following || view.has_writer;
+        view.next_read_at = now + if is_watching { READ_INTERVAL } else { IDLE_READ_INTERVAL };
+    }
+
+    /// A follower's log has been read up to there.
+    pub(super) fn read_up_to(&mut self, now: Duration, length: usize) {
+        if length as u32 > self.length {
+            (self.length, self.waiting_since) = (length as u32, now);
+            if self.length < self.view.length {
+                self.view.next_read_at = now;
+            }
+        }
+    }
+
+    fn follow(&mut self, now: Duration) {
+        (self.role, self.view.lacks_room, self.view.next_read_at) = (Role::Following, false, now);
+        self.pause(now);
+    }
+}
+
+/// Writing.
+impl<R: Copy + PartialEq> Commits<R> {
+    /// That run is to go on from what is committed.
+    pub(super) fn begin(&mut self, now: Duration, run: R) {
+        self.role = Role::Writing { run, appended: self.length, has_won: false };
+        if !self.view.has_writer {
+            self.view.next_read_at = now + IDLE_READ_INTERVAL;
+        }
+    }
+
+    pub(super) fn run(&self) -> Option<R> {
+        let Role::Writing { run, .. } = self.role else { return None };
+        Some(run)
+    }
+
+    /// The log has grown to that length. Returns the run that is to append the rest, and from where.
+    #[inline]
+    pub(super) fn append(&mut self, now: Duration, length: usize) -> Option<(R, usize)> {
+        let Role::Writing { run, appended, .. } = &mut self.role else { return None };
+        let from = std::mem::replace(appended, length as u32);
+        if from == self.length {
+            self.waiting_since = now;
+        }
+        (from < *appended).then_some((*run, from as usize))
+    }
+
+    /// That run has committed the log up to there. Returns how long that took. An earlier run's tokens
+    /// may have been dropped since, so its outcome says nothing of this log.
+    #[inline]
+    pub(super) fn committed(&mut self, now: Duration, run: R, length: usize) -> Option<Duration> {
+        let Role::Writing { run: own, has_won, .. } = &mut self.role else { return None };
+        if *own != run {
+            return None;
+        } else if !std::mem::replace(has_won, true) {
+            (self.view.has_writer, self.view.lacks_room) = (false, false);
+        }
+        self.length = length as u32;
+        Some(now - std::mem::replace(&mut self.waiting_since, now))
+    }
+
+    /// Whether the table has more than its own run has appended, which only another can have added.
+    pub(super) fn is_overtaken(&self) -> bool {
+        matches!(self.role, Role::Writing { appended, .. } if self.view.length > appended)
+    }
+
+    /// Gives its run up to another gateway, and follows. What is not committed must be dropped.
+    pub(super) fn lose(&mut self, now: Duration) {
+        let view = &mut *self.view;
+        view.length = view.length.max(self.length);
+        (view.has_writer, view.idle, view.lost_at) = (true, Duration::ZERO, Some(self.length));
+        view.lost_runs = DOUBLINGS_MAX.min(view.lost_runs + 1);
+        self.follow(now);
+    }
+
+    /// Its run has found no room. It keeps its tail for the next.
+    pub(super) fn find_no_room(&mut self, now: Duration) {
+        (self.role, self.waiting_since) = (Role::OutOfRoom { until: now + ROOM_BACKOFF }, now);
+        self.view.lacks_room = true;
+    }
+}
+
+impl View {
+    fn is_abandoned(&self) -> bool {
+        let has_a_rival = self.has_writer || self.lost_at == Some(self.length);
+        !has_a_rival || self.idle >= self.stall * (1 << self.lost_runs)
+    }
+
+    fn take_read(&mut self, now: Duration) -> Step {
+        if now < self.next_read_at {
+            return Step::Wait;
+        }
+        self.next_read_at = now + READ_TIMEOUT;
+        Step::Read
+    }
+}
+
+#[cfg(test)]
+mod tests;
