@@ -109,6 +109,12 @@ mod tests {
     }
 
     #[test]
+    fn an_id_may_be_in_base64_and_has_no_space_or_quote() {
+        assert_eq!(checked_id(b"a+b/c==").as_deref(), Ok("a+b/c=="));
+        assert!(checked_id(b"a b").is_err() && checked_id(b"a\"b").is_err());
+    }
+
+    #[test]
     fn only_a_client_that_names_events_accepts_them() {
         let accepts = |value| accepts_events(&header("accept", value));
         assert!(

@@ -59,3 +59,49 @@ impl UsageLog {
         meter.advance(choice, tokens);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use smallvec::smallvec;
+
+    use super::*;
+    use crate::Sum;
+
+    /// As the first release with a stored table wrote it.
+    const BILL: &str =
+        r#"{"tenant":"ada","model":"m","id":"a","prompt_tokens":7,"choice":1,"choices":2}"#;
+
+    /// The requests, prompt tokens and answer tokens of an answer whose second choice was logged up to there,
+    /// and is then made good twice up to 40.
+    fn billed(logged: Option<u32>) -> [u64; 3] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = UsageLog::open(file.path(), "gateway", "process", 100).unwrap();
+        let (tenant, model, id) = ("ada".into(), "m".into(), "a".into());
+        let request = Request { tenant, model, id, prompt_tokens: 7, skipped: smallvec![0; 2] };
+        assert_eq!(request.bill(1), BILL.as_bytes());
+        let origin = |answer| Origin { answer, cached_tokens: 0, class: "interactive" };
+        let mut meter = Meter::new(&log, request);
+        meter.set_origin(origin(1));
+        logged.into_iter().for_each(|place| meter.advance(1, place));
+        drop(meter);
+        let unbilled = Unbilled { bill: BILL.into(), origin: origin(2), tokens: 40 };
+        (0..2).for_each(|_| log.make_good(&unbilled));
+        while log.lines_waiting() > 0 {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let mut sum = Sum::new(None, None, |_| [0; 20]);
+        std::fs::read_to_string(file)
+            .unwrap()
+            .lines()
+            .for_each(|it| sum.add(it.as_bytes()).unwrap());
+        let [total] = &sum.totals()[..] else { panic!("it has one tenant") };
+        [total.requests, total.prompt_tokens, total.answer_tokens]
+    }
+
+    #[test]
+    fn a_dead_gateways_tokens_are_billed_once_however_many_it_had_logged() {
+        assert_eq!([None, Some(1), Some(45)].map(billed), [[1, 7, 40], [1, 7, 40], [1, 7, 45]]);
+    }
+}
