@@ -1,0 +1,190 @@
+//! Slow, hung and small disks, compaction, and a crash at each write.
+
+use baton_protocol::table::{Append, Appends, Command, Id, Open, Outcome, Reply, Slot};
+use baton_protocol::{BodyDigest, Tenant};
+
+use super::{Conditions, GATEWAY, NEVER, TABLE, World, calls_with, ms};
+
+impl World {
+    /// The longest time with no commit, within the next `time`.
+    fn longest_stall(&mut self, time: u64) -> u64 {
+        let (mut last, mut longest) = ((self.judge.committed(), self.now), 0);
+        for _ in 0..time {
+            self.step();
+            longest = longest.max(self.now - last.1);
+            if self.judge.committed() > last.0 {
+                last = (self.judge.committed(), self.now);
+            }
+        }
+        longest
+    }
+
+    fn hang(&mut self, ordinal: usize) {
+        self.machines[ordinal].disk.hangs_until = ms(NEVER);
+    }
+
+    /// Has the leader commit the commands, within `limit`, and returns their outcomes.
+    #[track_caller]
+    fn execute(&mut self, limit: u64, commands: Vec<Command>) -> Vec<Outcome> {
+        let (first, [leader]) = (self.next_command, self.from_leader());
+        let calls = calls_with(TABLE, first, commands);
+        calls.for_each(|call| self.replica_mut(leader).handle_call(GATEWAY.0, call));
+        self.replies = Some(Vec::new());
+        self.run_until(limit, |it| it.next_command > first);
+        let outcomes = self.replies.take().unwrap().into_iter().find_map(|reply| match reply {
+            Reply::Applied { outcomes, .. } => Some(outcomes),
+            _ => None,
+        });
+        outcomes.unwrap().split_off(1)
+    }
+}
+
+/// Opens an ID, gives it an answer with those bytes for tokens, and closes it.
+fn answer(name: u64, tokens: &[u8]) -> Vec<Command> {
+    let (slot, id) = (Slot(0), Id::new(Tenant([0; 16]), &name.to_string()));
+    let (body, tokens_max) = (Some(BodyDigest([0; 16])), tokens.len() as u32 / 4);
+    let mut appends = Appends::default();
+    appends.push(&Append { slot, is_first: true, tokens, ..Append::default() });
+    vec![
+        Command::Open(Open { slot, id, body, tokens_max, is_new: true }),
+        Command::Append(appends),
+        Command::Close { slot, was_admitted: true },
+    ]
+}
+
+fn idle(replicas: usize) -> Conditions {
+    Conditions { opens_per_call: 0, ..Conditions::of(replicas) }
+}
+
+/// An idle leader writes an entry every 50 ms, at its next heartbeat.
+const IDLE_STALL_MAX: u64 = 90;
+
+#[test]
+fn a_leader_whose_disk_hangs_goes_on_committing_and_hands_over() {
+    for (replicas, seed) in [3, 5].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+        let mut world = World::new(Conditions::of(replicas), seed);
+        world.run(200 + seed);
+        let [hung] = world.from_leader();
+        world.hang(hung);
+        assert!(world.longest_stall(500) <= IDLE_STALL_MAX, "{replicas} replicas, seed {seed}");
+        assert!(world.leader().is_some_and(|it| it != hung));
+        assert!(world.longest_stall(5_000) <= IDLE_STALL_MAX);
+        assert!(world.replica(hung).readiness().unwrap_err().contains("its disk hangs"));
+        world.machines[hung].disk.hangs_until = ms(0);
+        world.recover();
+    }
+}
+
+#[test]
+fn a_leader_outlasts_a_hang_of_every_disk_and_commits_nothing_meanwhile() {
+    let mut world = World::of(5);
+    let standings = |world: &World| Vec::from_iter(world.running().map(|it| it.standing()));
+    world.run(200);
+    let before = standings(&world);
+    world.ordinals().for_each(|it| world.hang(it));
+    assert!(!world.commits_within(10_000));
+    assert_eq!(standings(&world), before);
+    world.machines.iter_mut().for_each(|it| it.disk.hangs_until = ms(0));
+    assert!(world.commits_within(100));
+}
+
+#[test]
+fn a_table_whose_every_sync_takes_300_ms_keeps_its_leader_and_elects_the_next() {
+    for (replicas, seed) in [3, 5].into_iter().flat_map(|it| (0..30).map(move |seed| (it, seed))) {
+        let mut world = World::new(idle(replicas), seed);
+        let [leader] = world.from_leader();
+        let term = world.replica(leader).standing().unwrap().term;
+        world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(300));
+        (0..8).for_each(|name| _ = world.execute(650, answer(name, &[0; 4])));
+        assert_eq!(world.replica(leader).standing().unwrap().term, term);
+        assert!(world.are_all_ready());
+
+        world.run(10 * seed);
+        world.kill(leader, 5_000).cut_power();
+        assert!(world.commits_within(2_000), "{replicas} replicas, seed {seed}");
+        world.recover();
+        world.ordinals().for_each(|it| world.kill(it, 0).cut_power());
+        assert!(world.commits_within(3_000), "{replicas} replicas, seed {seed}");
+    }
+}
+
+#[test]
+fn compaction_bounds_every_disk_and_pauses_no_leader() {
+    for replicas in [3, 5] {
+        let mut conditions = idle(replicas);
+        conditions.settings.compact_after_bytes = 64 << 10;
+        let mut world = World::new(conditions, 0);
+        world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(2));
+        let [leader] = world.from_leader();
+        for name in 0..2_000 {
+            world.execute(35, answer(name, &[1; 4096]));
+            assert!(world.replica(leader).member.as_ref().unwrap().is_fit_to_lead());
+        }
+        for overview in world.running().flat_map(|it| it.overview()) {
+            assert!(overview.snapshot_bytes > 2 << 20);
+            assert!(overview.log_bytes < 2 * overview.snapshot_bytes);
+        }
+        assert_eq!(world.leader(), Some(leader));
+    }
+}
+
+#[test]
+fn disks_that_fill_together_give_busy_and_then_room_again() {
+    for replicas in [1, 3, 5] {
+        let mut conditions = idle(replicas);
+        conditions.settings.keep_answers = ms(0);
+        let mut world = World::new(conditions, 0);
+        world.machines.iter_mut().for_each(|it| it.disk.capacity_bytes = 2 << 20);
+        world.run(500);
+        let (mut served, mut refused) = (0, 0);
+        for name in 0..1_500 {
+            match world.execute(100, answer(name, &[1; 4096]))[0] {
+                Outcome::Full => refused += 1,
+                _ => served += usize::from(refused > 0),
+            }
+            world.run(50);
+        }
+        assert!(served > 0 && refused > 0, "{served} served after {refused} refused");
+        assert_eq!(world.counts.failed_writes, 0);
+    }
+}
+
+#[test]
+fn an_answer_leaves_every_disk_of_an_idle_table_in_time() {
+    const TOKENS: &[u8] = b"what a user was told";
+    for replicas in [1, 3, 5] {
+        let mut conditions = idle(replicas);
+        (conditions.settings.keep_answers, conditions.settings.purge_within) = (ms(0), ms(30_000));
+        let mut world = World::new(conditions, 0);
+        world.execute(100, answer(0, TOKENS));
+        world.run(60_000);
+        assert!(world.machines.iter().all(|it| it.disk.holds(TOKENS)));
+        let key = Id::new(Tenant([0; 16]), "0").key;
+        world.run_until(5_000, |it| it.replica(0).table().unwrap().summary(key).is_none());
+        world.run_until(30_000, |it| it.machines.iter().all(|it| !it.disk.holds(TOKENS)));
+    }
+}
+
+/// The run has compactions, a leader's fetched snapshot, and an empty replica's copy.
+#[test]
+fn a_crash_of_all_replicas_at_any_write_loses_nothing() {
+    for (replicas, cuts_power) in [(1, true), (3, false), (3, true)] {
+        let mut conditions = Conditions::of(replicas);
+        conditions.settings.compact_after_bytes = 4 << 10;
+        for write in 0..400 {
+            let mut world = World::new(conditions, write);
+            if replicas > 1 {
+                world.forget(1, 150).wipe();
+            }
+            let first = world.counts.writes;
+            world.run_until(30_000, |it| it.counts.writes > first + write);
+            for ordinal in world.ordinals() {
+                let disk = world.kill(ordinal, 0);
+                if cuts_power {
+                    disk.cut_power();
+                }
+            }
+            assert!(world.commits_within(500), "{replicas} replicas, at write {write}");
+        }
+    }
+}
