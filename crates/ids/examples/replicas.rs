@@ -1,14 +1,15 @@
-//! Measures the ID table on real processes and encrypted links: its rate, and the loss of its leader.
+//! Measures the ID table on real processes, disks and encrypted links: its rate, and the loss of its leader.
 //!
 //! ```text
-//! cargo run --release -p baton-ids --example replicas -- --rate 1000000
+//! cargo run --release -p baton-ids --example replicas -- --rate 120000
 //! cargo run --release -p baton-ids --example replicas -- --fault kill
 //! ```
 //!
-//! Each request is three commands: an open, a swap and a close. Every outcome is checked.
+//! Each request is three commands: an open, an append and a close. Every outcome is checked.
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
 use std::process::{self, Child};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,10 +17,10 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use baton_ids::replica::Settings;
-use baton_ids::shell::{self, LinkEvent, ReplicaLink, keep_link, operator};
-use baton_protocol::table::{Batch, Call, Command, Id, Leader, LeaseId, Lessee, Order, Outcome};
-use baton_protocol::table::{Owner, Proposal, Reply, Standing, StreamId, TableId, Version};
-use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
+use baton_ids::shell::{self, LinkEvent, Options, ReplicaLink, keep_link, operator};
+use baton_protocol::table::{Append, Appends, Batch, Call, Command, Id, Leader, LeaseId, Lessee};
+use baton_protocol::table::{Open, Order, Outcome, Proposal, Reply, Shard, Slot, Standing, TableId};
+use baton_protocol::{BodyDigest, RequestKey, Tenant};
 use baton_runtime::{Mutex, Secret, net, single_threaded_runtime};
 use clap::Parser;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -40,6 +41,12 @@ struct Args {
     /// Commands a second.
     #[arg(long, default_value_t = 120_000)]
     rate: u64,
+    /// How many tokens each request appends.
+    #[arg(long, default_value_t = 1)]
+    tokens: u32,
+    /// On the disk to be measured. [default: the directory for temporary files]
+    #[arg(long, default_value_os_t = env::temp_dir(), hide_default_value = true)]
+    dir: PathBuf,
     /// How long to measure for, with no --fault.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
@@ -86,42 +93,28 @@ impl Gateway {
         }
     }
 
-    fn send_batch(&mut self, table: TableId, requests: u64) {
+    fn send_batch(&mut self, table: TableId, requests: u64, tokens: &[u8]) {
         let (lease, address) = (self.lease, Arc::<str>::from("10.0.0.1:7100"));
         if !self.is_acquired {
             let lessee = Lessee { name: "gateway".into(), address, seat: None };
-            return self.propose(
-                table,
-                Proposal::Acquire { lease, lessee, tables_joined: 0, asked_at: None },
-            );
+            return self.propose(table, Proposal::Acquire { lease, lessee });
         }
         if self.next + 3 * requests > self.acknowledged + WINDOW {
             return;
         }
         let request = |_| {
             let key = RequestKey(rand::random());
-            let id = Id { tenant: Tenant([key.0[0]; 16]), key, made_up: None };
-            let owner = Owner {
-                version: Version { count: 1, lease, serial: 0 },
-                gateway_address: address.clone(),
-                stream: StreamId(rand::random()),
-                decode: NodeId(u64::MAX),
-                decode_address: address.clone(),
-                cached_tokens: 0,
-                began_on: None,
-                engine: None,
-                other_streams: None,
-                class: None,
-                rendering: None,
-                is_sampled: None,
-            };
+            let id = Id { tenant: Tenant([key.0[0]; 16]), key, unlogged: None };
+            let (slot, body, tokens_max) = (Slot(0), Some(BodyDigest(key.0)), tokens.len() as u32 / 4);
+            let mut appends = Appends::default();
+            appends.push(&Append { slot, is_first: true, tokens, ..Append::default() });
             [
-                Command::Open(id, Some(BodyDigest(key.0)), None, None),
-                Command::SetOwner { key, expected: None, owner },
-                Command::Close { key, was_admitted: true, late_by: None },
+                Command::Open(Open { slot, id, body, tokens_max, is_new: true }),
+                Command::Append(appends),
+                Command::Close { slot, was_admitted: true },
             ]
         };
-        let renewal = (self.next == 0).then_some(Command::Renew(0, None, None, None));
+        let renewal = (self.next == 0).then_some(Command::Renew(Vec::new()));
         let commands = Vec::from_iter(renewal.into_iter().chain((0..requests).flat_map(request)));
         let batch = Batch {
             lease,
@@ -153,7 +146,7 @@ impl Load {
     fn handle_reply(&mut self, gateway: usize, ordinal: usize, reply: Reply) {
         let gateway = &mut self.gateways[gateway];
         match reply {
-            Reply::Standing(Some(Standing { table, term, leader: Leader::Me }))
+            Reply::Standing(Some(Standing { table, term, leader: Leader::Me, .. }))
                 if Some((term, ordinal)) > gateway.leader =>
             {
                 assert_eq!(table, self.table, "the table was lost");
@@ -162,13 +155,13 @@ impl Load {
                     gateway.propose(table, Proposal::Batch(batch.clone()));
                 }
             }
-            Reply::Acquired { .. } => gateway.is_acquired = true,
+            Reply::Acquired(_) => gateway.is_acquired = true,
             Reply::Applied { first, outcomes, .. } if first <= gateway.acknowledged => {
                 for outcome in outcomes.iter().skip((gateway.acknowledged - first) as usize) {
-                    let is_right = matches!(
-                        outcome,
-                        Outcome::Done | Outcome::Owner(None) | Outcome::Renewed(_)
-                    );
+                    let is_right = match outcome {
+                        Outcome::Appended(rejected) => rejected.is_empty(),
+                        it => matches!(it, Outcome::Done | Outcome::Opened(_) | Outcome::Renewed(_)),
+                    };
                     assert!(is_right, "a command got {outcome:?}");
                     gateway.acknowledged += 1;
                     self.commands += 1;
@@ -201,25 +194,33 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let runtime = single_threaded_runtime()?;
     match args.ordinal {
-        Some(ordinal) => runtime.block_on(replica(ordinal, args.ids)),
+        Some(ordinal) => runtime.block_on(replica(ordinal, args.ids, &args.dir)),
         None => runtime.block_on(measure(args)),
     }
 }
 
-async fn replica(ordinal: usize, ids: Vec<String>) -> Result<()> {
+async fn replica(ordinal: usize, ids: Vec<String>, dir: &Path) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let (secret, listener) = (Secret::new(SECRET), net::listen("--ids", ids[ordinal].parse()?)?);
-    let driver = shell::start(Settings::new(ordinal, ids.len()), ids.into(), &secret)?;
+    let options = Options {
+        settings: Settings::new(ordinal, ids.len()),
+        addresses: ids.into(),
+        data_dir: &dir.join(ordinal.to_string()),
+        run_dir: dir,
+        allow_faults: false,
+    };
+    let (driver, failure) = shell::start(options, &secret)?;
     tokio::spawn(shell::serve(listener, secret, driver.clone()));
     driver.until(|shell| shell.replica.readiness().is_ok()).await;
     println!();
-    std::future::pending().await
+    Err(failure.await.into())
 }
 
-fn spawn(ordinal: usize, ids: &[String]) -> Result<Child> {
+fn spawn(ordinal: usize, ids: &[String], dir: &Path) -> Result<Child> {
     let flags = [format!("--ordinal={ordinal}"), format!("--ids={}", ids.join(","))];
     Ok(process::Command::new(env::current_exe()?)
         .args(flags)
+        .args([Path::new("--dir"), dir])
         .stdout(process::Stdio::piped())
         .spawn()?)
 }
@@ -231,13 +232,13 @@ async fn until_ready(replica: &mut Child) -> Result<()> {
 }
 
 /// Kills that replica, and says how long its successor took to be ready.
-async fn restart(replica: &mut Child, ordinal: usize, ids: &[String]) -> Result<Duration> {
+async fn restart(replica: &mut Child, ordinal: usize, ids: &[String], dir: &Path) -> Result<Duration> {
     replica.kill()?;
     while replica.try_wait()?.is_none() {
         sleep(BATCH_EVERY).await;
     }
     let began = Instant::now();
-    *replica = spawn(ordinal, ids)?;
+    *replica = spawn(ordinal, ids, dir)?;
     until_ready(replica).await?;
     Ok(began.elapsed())
 }
@@ -250,8 +251,8 @@ fn cpu_time(replica: &Child) -> Result<Duration> {
 
 async fn start_load(args: &Args, ids: Arc<[String]>) -> Result<Arc<Mutex<Load>>> {
     let secret = Secret::new(SECRET);
-    let table = operator::status(&ids, &secret).await?.table;
-    operator::order(&ids, &secret, table, Order::Confirm { none_lost: true }).await?;
+    let table = operator::status(&ids, Shard::ONLY, &secret).await?.table;
+    operator::order(&ids, Shard::ONLY, &secret, table, Order::Confirm { none_lost: true }).await?;
     let gateway = |number| Gateway {
         lease: LeaseId::new(number),
         links: ids.iter().map(|_| None).collect(),
@@ -271,13 +272,13 @@ async fn start_load(args: &Args, ids: Arc<[String]>) -> Result<Arc<Mutex<Load>>>
             let on_event = move |event| load.lock().handle_event(gateway, ordinal, event);
             tokio::spawn(keep_link(ids.clone(), ordinal, secret.clone(), on_event));
         }
-        let load = load.clone();
+        let (load, tokens) = (load.clone(), vec![1; 4 * args.tokens as usize]);
         tokio::spawn(async move {
             sleep(BATCH_EVERY.mul_f64(rand::random())).await;
             let mut batches = interval(BATCH_EVERY);
             loop {
                 batches.tick().await;
-                load.lock().gateways[gateway].send_batch(table, requests as u64);
+                load.lock().gateways[gateway].send_batch(table, requests as u64, &tokens);
             }
         });
     }
@@ -289,7 +290,10 @@ async fn measure(args: Args) -> Result<()> {
         (0..args.replicas).map(|_| TcpListener::bind(SocketAddr::from(([127, 0, 0, 1], 0))));
     let ports = ports.collect::<Result<Vec<_>, _>>()?.into_iter();
     let ids = ports.map(|it| Ok(it.local_addr()?.to_string())).collect::<Result<Arc<[_]>>>()?;
-    let mut replicas = (0..args.replicas).map(|it| spawn(it, &ids)).collect::<Result<Vec<_>>>()?;
+    let disks = tempfile::tempdir_in(&args.dir)?;
+    let dir = disks.path();
+    let mut replicas = (0..args.replicas).map(|it| spawn(it, &ids, dir)).collect::<Result<Vec<_>>>()?;
+    operator::init(&ids, 1, &Secret::new(SECRET), false).await?;
     for replica in &mut replicas {
         until_ready(replica).await?;
     }
@@ -315,11 +319,11 @@ async fn measure(args: Args) -> Result<()> {
             println!("replica {ordinal}: {cores:.2} of a core, on its main thread");
         }
         let follower = (leader()?.1 + 1) % args.replicas;
-        let records = operator::status(&ids, &Secret::new(SECRET)).await?.records;
-        let took = restart(&mut replicas[follower], follower, &ids).await?;
+        let records = operator::status(&ids, Shard::ONLY, &Secret::new(SECRET)).await?.records;
+        let took = restart(&mut replicas[follower], follower, &ids, dir).await?;
         let wait = load.lock().longest_wait().unwrap_or_default();
         println!(
-            "a new replica was ready after {took:.1?}, with {records} records; longest wait {wait:.0?}"
+            "a restarted replica was ready after {took:.1?}, with {records} records; longest wait {wait:.0?}"
         );
         return Ok(());
     };
@@ -333,7 +337,7 @@ async fn measure(args: Args) -> Result<()> {
         sleep(Duration::from_secs(1)).await;
         waits.extend(load.lock().longest_wait());
         if matches!(fault, Fault::Kill) {
-            restart(&mut replicas[ordinal], ordinal, &ids).await?;
+            restart(&mut replicas[ordinal], ordinal, &ids, dir).await?;
         } else {
             kill_process(pid, Signal::CONT)?;
         }
