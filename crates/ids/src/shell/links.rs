@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Call, Reply};
-use baton_runtime::{Connection, Frame, Link, Purpose, Secret, TAG_BYTES, net};
+use baton_runtime::{Connection, Frame, Link, OtherReplica, Purpose, Secret, TAG_BYTES, net};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -39,8 +39,16 @@ impl Dialler {
         ordinal: usize,
         secret: &Secret,
     ) -> io::Result<Connection> {
-        let purpose = purpose(ordinal, addresses.len());
-        let mut connection = net::dial_urgently(&addresses[ordinal], secret, purpose).await?;
+        self.dial_for(&addresses[ordinal], secret, purpose(ordinal, addresses.len())).await
+    }
+
+    async fn dial_for(
+        self,
+        address: &str,
+        secret: &Secret,
+        purpose: Purpose,
+    ) -> io::Result<Connection> {
+        let mut connection = net::dial_urgently(address, secret, purpose).await?;
         let mut bytes = self.bytes();
         let tag = connection.session.sending.encrypt(&mut bytes);
         connection.stream.write_all(&[&bytes[..], &tag].concat()).await?;
@@ -110,11 +118,22 @@ pub(super) async fn keep<M: Frame>(
     mut on_event: impl FnMut(LinkEvent<M>),
     mut on_error: impl FnMut(&io::Error),
 ) {
-    let mut back_off = REDIAL_AFTER_MIN;
+    let (mut back_off, mut has_worked) = (REDIAL_AFTER_MIN, false);
     loop {
-        let error = match dialler.dial(addresses, ordinal, secret).await {
+        let mut dialled = dialler.dial(addresses, ordinal, secret).await;
+        // The list's order matters only to those who vote. If its length has changed under a running
+        // gateway, that must meet the new table, and exit. One that starts with a wrong length is told so.
+        if let (Dialler::Client, Err(error)) = (dialler, &dialled)
+            && let Some(&OtherReplica(identity)) = error.get_ref().and_then(|it| it.downcast_ref())
+            && (has_worked || (identity >> 16) as usize == addresses.len())
+        {
+            dialled =
+                dialler.dial_for(&addresses[ordinal], secret, Purpose::Replica(identity)).await;
+        }
+        let error = match dialled {
             Ok(connection) => {
                 let (link, pump) = Link::new();
+                has_worked = true;
                 on_event(LinkEvent::Up(ReplicaLink(link)));
                 let began = Instant::now();
                 let error = pump.run(connection, |it| on_event(LinkEvent::Messages(it))).await;
