@@ -4,6 +4,7 @@ import json
 import math
 import socket
 import subprocess
+import tempfile
 import threading
 import time
 import uuid
@@ -68,11 +69,12 @@ class Table(Node):
     """An ID table of one replica. Once it is ready, it has been told that no gateway is missing."""
 
     def __init__(self, logs: Path, cores: Sequence[int] = ()) -> None:
-        super().__init__("ids-0", logs, "--ordinal=0", cores=cores)
+        super().__init__("ids-0", logs, "--ordinal=0", f"--data-dir={tempfile.mkdtemp(dir=logs)}", cores=cores)
         self.flag = f"--ids={self.address}"
         self.command.append(self.flag)
 
     def wait_until_ready(self) -> None:
+        subprocess.run([BATON, "ids", "init", self.flag], env=self.environment, check=True)
         super().wait_until_ready()
         confirm = [BATON, "ids", "confirm", "--none-lost", self.flag]
         subprocess.run(confirm, env=self.environment, check=True)

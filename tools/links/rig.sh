@@ -112,8 +112,10 @@ awk '{ printf "%s{\"name\":\"%s\",\"role\":\"%s\",\"address\":\"%s:7000\"}", (NR
     END { print "]" }' "$state/nodes" >"$state/list"
 mv "$state/list" "$state/members.json"
 for ordinal in 0 1 2; do
-    start ids-$ordinal ids 127.0.1.$ordinal "$baton" ids --ids $ids --ordinal $ordinal
+    start ids-$ordinal ids 127.0.1.$ordinal "$baton" ids --ids $ids --ordinal $ordinal \
+        --data-dir "$state/ids-$ordinal"
 done
+"$baton" ids init --ids $ids >/dev/null
 "$baton" ids confirm --ids $ids --none-lost >/dev/null
 
 get() { curl --silent --fail --noproxy '*' --max-time 2 "$@"; }

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import re
 import subprocess
+import tempfile
 import threading
 import time
 import urllib.error
@@ -124,14 +125,17 @@ class Gateway:
         members.write_text(json.dumps(entries))
         http, ids = spare_address(), "--ids=" + ",".join(spare_address() for _ in range(3))
         self.url = f"http://{http}"
+        self._disks = tempfile.TemporaryDirectory(dir=scratch)
+        replica = ["ids", "--election-timeout=1s"]
         nodes = [
-            *(["ids", f"--ordinal={ordinal}", "--election-timeout=1s"] for ordinal in range(3)),
+            *([*replica, f"--ordinal={it}", f"--data-dir={self._disks.name}/{it}"] for it in range(3)),
             ["gateway", "--http", http, "--listen", spare_address(), "--members", str(members)],
         ]
         with self.log.open("w") as log:
             options = {"env": {"BATON_SECRET": SECRET}, "stdout": log, "stderr": log}
             lines = ([baton, *node, ids, "--admin", spare_address()] for node in nodes)
             self._processes = [spawn(line, **options) for line in lines]
+            until("the ID table is founded", lambda: spawn([baton, "ids", "init", ids], **options).wait() == 0)
             confirm = [baton, "ids", "confirm", ids, "--none-lost"]
             until("the ID table is confirmed", lambda: spawn(confirm, **options).wait() == 0)
 
@@ -142,6 +146,7 @@ class Gateway:
         for process in self._processes:
             process.kill()
             process.wait()
+        self._disks.cleanup()
 
     def report(self) -> str:
         """The end of its log, but for the lines about single requests, which would bury the rest."""

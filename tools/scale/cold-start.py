@@ -102,7 +102,7 @@ class Fleet:
         yield from (node.role, f"--name={node.name}", f"--zone=zone-{node.zone}")
         yield from (f"--listen={node.ip}:7000", f"--etcd={ETCD}")
         if node.role == "ids":
-            yield from (self.ids, f"--ordinal={self.replicas.index(node)}")
+            yield from (self.ids, f"--ordinal={self.replicas.index(node)}", f"--data-dir={self.directory}/{node.name}")
         elif node.role == "gateway":
             yield from (self.ids, "--threads=1", f"--http={node.ip}:7003")
         else:
@@ -115,6 +115,9 @@ class Fleet:
         self.etcd = self.spawn("env", "GOMAXPROCS=1", self.args.etcd, f"--data-dir={self.directory}/etcd", *urls)
         for node in self.replicas:
             node.pid = self.spawn(self.args.baton, *self.flags(node))
+        for order in (["init"], ["confirm", "--none-lost"]):
+            command = [self.args.baton, "ids", *order, self.ids]
+            await asyncio.to_thread(subprocess.run, command, env=self.environment, check=True, stdout=subprocess.DEVNULL)
         # Each waits, stopped, until all have been spawned. They yield to etcd and to the ID table,
         # which would have machines of their own.
         nodes = random.sample(self.gateways + self.workers, len(self.gateways + self.workers))
@@ -160,8 +163,6 @@ class Fleet:
         print(f"{label}: most links: gateway {links}; most files: worker {worker}, NIC {nic}")
 
     async def load(self) -> None:
-        confirm = [self.args.baton, "ids", "confirm", "--none-lost", self.ids]
-        await asyncio.to_thread(subprocess.run, confirm, env=self.environment, check=True, stdout=subprocess.DEVNULL)
         seconds, busy = self.args.seconds, self.gateways[: self.args.busy_gateways]
         flags = [f"--rate={self.args.rate}", f"--duration={seconds}", "--drain=5", *self.args.bench]
         flags += [f"--url=http://{node.ip}:7003" for node in busy]

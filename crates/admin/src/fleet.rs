@@ -75,6 +75,8 @@ impl Fleet {
             // Whoever starts a fleet here sees its requests fail at first hand.
             .env("BATON_LOG", std::env::var_os("BATON_LOG").unwrap_or("warn".into()))
             .envs(PROMPT_DRAIN)
+            // It then removes the directory, even if this process is killed.
+            .env("BATON_STATE_IS_TEMPORARY", "true")
             .envs(environment.iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())

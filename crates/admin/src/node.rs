@@ -103,6 +103,18 @@ impl Node {
         self.call("POST /fault", &body.to_string()).map(drop)
     }
 
+    /// Has each of a replica's syncs take that long. If that is longer than the fault lasts, its disk
+    /// hangs until the end.
+    pub fn slow_disk(&self, sync: Duration, lasts: Duration) -> Result<()> {
+        let body = serde_json::json!({"sync_ms": sync.as_millis(), "for_ms": lasts.as_millis()});
+        self.call("POST /fault", &body.to_string()).map(drop)
+    }
+
+    /// Whether it is a replica that leads its shard of the ID table.
+    pub fn is_leader(&self) -> bool {
+        self.role == Role::Ids && self.status().is_ok_and(|it| it["table"]["is_leader"] == true)
+    }
+
     fn call(&self, request: &str, body: &str) -> Result<String> {
         call_admin(&self.admin, request, body).with_context(|| format!("{}: {request}", self.name))
     }

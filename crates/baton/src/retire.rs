@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use baton_cluster::membership::{Presence, probe};
 use baton_ids::shell::operator;
 use baton_protocol::peer;
-use baton_protocol::table::{LeaseStatus, Lessee, Order};
+use baton_protocol::table::{LeaseStatus, Lessee, Order, Shard};
 use baton_runtime::{Purpose, Secret};
 
 use crate::node::TableAccess;
@@ -36,19 +36,35 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { name, access, force }: Args) -> Result<()> {
-    let (ids, secret) = access.read()?;
-    let status = operator::status(&ids, &secret).await?;
-    let leases = silent_leases(&name, &status.leases, force)?;
-    for lease in &leases {
-        check_address(&lease.lessee, &status.leases, &secret, force).await?;
+    let (ids, shards, secret) = access.read()?;
+    let mut statuses = Vec::new();
+    for index in 0..shards {
+        let shard = Shard { index, count: shards };
+        statuses.push((shard, operator::status(&ids, shard, &secret).await?));
     }
-    for &LeaseStatus { lease, renewed_at, .. } in leases {
-        let order = Order::Retire { lease, renewed_at };
-        let has_ended = operator::order(&ids, &secret, status.table, order).await?;
-        ensure!(has_ended, "{name} has just renewed its lease, so it runs");
+    let all = last_heard(statuses.iter().flat_map(|(_, status)| &status.leases));
+    let silent = silent_leases(&name, &all, force)?;
+    for lease in &silent {
+        check_address(&lease.lessee, &all, &secret, force).await?;
+    }
+    for (shard, status) in &statuses {
+        let is_silent = |it: &&LeaseStatus| silent.iter().any(|silent| silent.lease == it.lease);
+        for &LeaseStatus { lease, renewed_at, .. } in status.leases.iter().filter(is_silent) {
+            let order = Order::Retire { lease, renewed_at };
+            let has_ended = operator::order(&ids, *shard, &secret, status.table, order).await?;
+            ensure!(has_ended, "{name} has just renewed its lease, so it runs");
+        }
     }
     _ = writeln!(io::stdout(), "{name} is retired");
     Ok(())
+}
+
+/// Each lease once, as the shard has it that heard from its gateway last.
+fn last_heard<'a>(leases: impl Iterator<Item = &'a LeaseStatus>) -> Vec<LeaseStatus> {
+    let mut leases = Vec::from_iter(leases.cloned());
+    leases.sort_by_key(|it| (it.lease, it.silent_for));
+    leases.dedup_by_key(|it| it.lease);
+    leases
 }
 
 fn is_silent(lease: &LeaseStatus) -> bool {
@@ -132,7 +148,6 @@ mod tests {
                 lessee: Lessee { name: "gateway".into(), address: address.into(), seat: None },
                 renewed_at: Duration::ZERO,
                 silent_for: Duration::from_secs(silence),
-                has_restored: true,
                 held: 0,
             }
         });

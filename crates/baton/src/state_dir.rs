@@ -1,8 +1,9 @@
 //! Where a running fleet describes itself: `members.json` for its gateways, and `fleet.json` for
-//! everyone else.
+//! everyone else. Its secret and its ID table stay there for the next run.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, thread};
@@ -15,6 +16,8 @@ use serde_json::json;
 
 const FLEET: &str = "fleet.json";
 const MEMBERS: &str = "members.json";
+const SECRET: &str = "secret";
+const TABLE: &str = "ids";
 
 /// `baton status` takes the lock for an instant, to see whether the fleet has ended.
 const LOCK_RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -47,15 +50,19 @@ pub fn default_path() -> PathBuf {
     env::temp_dir().join(format!("baton-{}", geteuid().as_raw()))
 }
 
-/// A directory that is this fleet's alone. Dropping it removes the fleet's files.
+/// A directory that is this fleet's alone. Dropping it removes the lists of nodes.
 pub struct StateDir {
     path: PathBuf,
     lock: File,
+    /// Nothing in it is to outlast this fleet.
+    is_temporary: bool,
+    secret: Option<String>,
 }
 
 impl StateDir {
-    pub fn claim(path: &Path) -> Result<Self> {
-        let directory = Self { path: path.into(), lock: Self::lock(path)? };
+    pub fn claim(path: &Path, is_temporary: bool) -> Result<Self> {
+        let directory =
+            Self { path: path.into(), lock: Self::lock(path)?, is_temporary, secret: None };
         // A fleet that was killed leaves its files, and they must not pass for this one's.
         directory.clear();
         Ok(directory)
@@ -94,6 +101,42 @@ impl StateDir {
         self.path.join(FLEET)
     }
 
+    pub fn table_path(&self) -> PathBuf {
+        self.path.join(TABLE)
+    }
+
+    /// The secret that the first run made up. Tenants' IDs and event ids are derived from it, so the
+    /// table is of no use without it.
+    pub fn secret(&mut self) -> Result<String> {
+        let path = self.path.join(SECRET);
+        let secret = match fs::read_to_string(&path) {
+            Ok(text) => text.trim().to_owned(),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let secret = format!("{:032x}", rand::random::<u128>());
+                self.write_secret(&secret)?;
+                secret
+            }
+            Err(error) => bail!("cannot read {}: {error}", path.display()),
+        };
+        ensure!(!secret.is_empty(), "{} is empty: put it back, or remove it", path.display());
+        Ok(self.secret.insert(secret).clone())
+    }
+
+    /// Only its user can read it, and it is on the disk before any node has it.
+    fn write_secret(&self, secret: &str) -> Result<()> {
+        let path = self.path.join(SECRET);
+        let draft = path.with_extension("new");
+        let write = || -> io::Result<()> {
+            _ = fs::remove_file(&draft);
+            let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+            file.write_all(format!("{secret}\n").as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            self.lock.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
     pub fn write_members(&self, nodes: &[Entry]) -> Result<()> {
         let members =
             nodes.iter().map(|Entry { name, role, zone, model, address, nic_address, .. }| {
@@ -117,6 +160,9 @@ impl StateDir {
         if !self.members_path().exists() {
             self.write_members(&nodes)?;
         }
+        if let Some(secret) = self.secret.as_ref().filter(|_| !self.path.join(SECRET).exists()) {
+            self.write_secret(secret)?;
+        }
         replace(&self.fleet_path(), &json!({ "nodes": nodes, "live_url": live_url }))
     }
 
@@ -129,8 +175,10 @@ impl StateDir {
 
 impl Drop for StateDir {
     fn drop(&mut self) {
-        if self.is_locked() {
-            self.clear();
+        match (self.is_locked(), self.is_temporary) {
+            (true, true) => _ = fs::remove_dir_all(&self.path),
+            (true, false) => self.clear(),
+            (false, _) => {}
         }
     }
 }

@@ -44,8 +44,8 @@ fn every_kind_of_client_in_a_trace_is_acted_out_over_both_protocols() {
     fs::write(directory.path().join("keys"), "acme sesame\nother secret\n").unwrap();
 
     let run = "--trace=trace --api-keys=keys --duration=1 --warmup=0 --prefill=1 --decode=1";
-    for protocol in ["", " --http2"] {
-        let report = bench(directory.path(), &format!("{run}{protocol}"));
+    for flags in ["", " --http2", " --sampled"] {
+        let report = bench(directory.path(), &format!("{run}{flags}"));
         let fates = ["requests", "complete", "ended_early"].map(|fate| report[fate].as_u64());
         assert_eq!(fates, [7, 4, 3].map(Some), "{report}");
         assert_eq!(report["batch"]["requests"], 1, "{report}");
@@ -117,6 +117,10 @@ fn a_killed_benchmark_takes_its_fleet_with_it() {
     let began = Instant::now();
     while processes.iter().any(|process| process.cpu().is_some()) {
         assert!(began.elapsed() < Duration::from_secs(30), "the fleet is still running");
+        sleep(Duration::from_millis(10));
+    }
+    while state_dir.exists() {
+        assert!(began.elapsed() < Duration::from_secs(30), "its answers are still on the disk");
         sleep(Duration::from_millis(10));
     }
 }

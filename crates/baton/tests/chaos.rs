@@ -1,6 +1,6 @@
 //! The scenarios of `baton chaos` that suit a laptop, cut short and on a small fleet, under both fences
-//! and both kinds of roles. These judge correctness only. Speed is for the full-length runs in
-//! `docs/chaos.md`.
+//! and both kinds of roles, and with `--sampled`. These judge correctness only. Speed is for the
+//! full-length runs in `docs/chaos.md`.
 
 use std::process::Command;
 use std::sync::RwLock;
@@ -16,9 +16,9 @@ static CORES: RwLock<()> = RwLock::new(());
 /// Runs a scenario on three fleets, one at a time. The harness runs a test on each core, so each
 /// fleet has at least one.
 fn passes(scenario: &str, size: &[&str]) {
-    for (fence, roles) in [("revoke", "fixed"), ("drain", "fixed"), ("revoke", "elastic")] {
+    for flags in ["--roles=fixed", "--roles=fixed --fence=drain", "--roles=elastic --sampled"] {
         let mut chaos = Command::new(env!("CARGO_BIN_EXE_baton"));
-        chaos.args(["chaos", scenario, "--fence", fence, "--roles", roles]);
+        chaos.args(["chaos", scenario]).args(flags.split(' '));
         chaos.args(["--untimed", "--seed=1"]).args(size);
         let output = if HEAVY.contains(&scenario) {
             let _alone = CORES.write();
@@ -101,5 +101,8 @@ scenarios! {
     unread_replays_fail_no_bystander: "unread-replays",
     slow_links_give_no_wrong_token_and_leave_nothing_behind: "slow-links",
     a_move_that_meets_held_writes_fails_no_stream: "stalled-moves",
+    streams_wait_while_every_replica_restarts: "table-crash",
+    slow_disks_fail_no_request: "slow-disks",
+    a_leaders_hung_disk_fails_no_request: "hung-disk",
     a_drained_decode_fails_no_request: "decode-drain",
 }

@@ -115,12 +115,11 @@ fn broken(record: Record) -> String {
 
 #[test]
 fn a_right_answer_breaks_nothing_however_it_is_delivered() {
-    let superseded = Outcome::Error(ErrorCode::Superseded);
     assert_eq!(broken(Stage::plain().tokens(0..1).tokens(1..20).end(SUCCESS)), "");
     assert_eq!(broken(Stage::plain().tokens(0..7).resume().tokens(7..20).end(SUCCESS)), "");
     assert_eq!(broken(Stage::plain().tokens(0..20).resume().end(SUCCESS)), "");
     assert_eq!(
-        broken(Stage::plain().tokens(0..7).duplicate(superseded).tokens(0..20).end(SUCCESS)),
+        broken(Stage::plain().tokens(0..7).duplicate(Outcome::Closed).tokens(0..20).end(SUCCESS)),
         ""
     );
     assert_eq!(broken(Stage::plain().tokens(0..7).end(Outcome::Error(ErrorCode::Integrity))), "");
@@ -216,7 +215,6 @@ fn a_page_that_stays_quarantined_breaks_p3() {
 
 #[test]
 fn gaps_duplicates_and_bad_endings_break_p4() {
-    let superseded = Outcome::Error(ErrorCode::Superseded);
     let start = || Stage::plain().tokens(0..5);
     for record in [
         start().tokens(6..20).end(SUCCESS),
@@ -224,7 +222,7 @@ fn gaps_duplicates_and_bad_endings_break_p4() {
         start().resume().tokens(0..20).end(SUCCESS),
         start().resume().tokens(6..20).end(SUCCESS),
         start().resume().end(Outcome::Error(ErrorCode::Conflict)),
-        start().duplicate(superseded).end(superseded),
+        start().resume().end(Outcome::Error(ErrorCode::Expired)),
         start().end(SUCCESS),
         start().end(Outcome::Malformed),
         start().tokens(5..20).end(Outcome::Finished(Finish::Stop)),
@@ -242,17 +240,14 @@ fn a_connection_that_finishes_does_not_hide_one_that_hangs() {
 
 #[test]
 fn a_connection_that_is_refused_or_finishes_does_not_hide_one_that_fails() {
-    let [busy, unavailable, superseded] =
-        [ErrorCode::Busy, ErrorCode::Unavailable, ErrorCode::Superseded].map(Outcome::Error);
+    let [busy, unavailable] = [ErrorCode::Busy, ErrorCode::Unavailable].map(Outcome::Error);
     let after = |first| Stage::plain().wait(1).duplicate(first).wait(1);
     assert_eq!(after(unavailable).end(busy).failure(), Some(unavailable));
-    assert_eq!(after(superseded).end(busy).failure(), Some(superseded));
     assert_eq!(after(busy).end(Outcome::Broken).failure(), Some(Outcome::Broken));
     assert_eq!(after(unavailable).tokens(0..20).end(SUCCESS).failure(), Some(unavailable));
 
     assert_eq!(after(busy).end(busy).failure(), None);
     assert_eq!(after(Outcome::Broken).end(busy).failure(), None);
-    assert_eq!(after(superseded).tokens(0..20).end(SUCCESS).failure(), None);
 }
 
 #[test]

@@ -45,6 +45,7 @@ class Fleet:
     batch_rate: float
     trace: str
     trace_copies: int
+    shards: int = 1
 
     @staticmethod
     def read(path: Path) -> "Fleet":

@@ -16,7 +16,7 @@ from fleet import Fleet, Host, Kind
 
 CONTROL_PORT = 7999
 TABLE_PORT = 7000
-TABLE_ADMIN = f"http://127.0.0.1:{TABLE_PORT + 1}"
+TABLE_DIRECTORY = "table"
 
 
 def joined(items: Iterable[object]) -> str:
@@ -26,6 +26,11 @@ def joined(items: Iterable[object]) -> str:
 def first_gateway_port(is_upgraded: bool) -> int:
     """An upgrade starts a host's new gateways beside the old ones, which then drain."""
     return 8100 if is_upgraded else 8000
+
+
+def table_port(shard: int) -> int:
+    """A host of the table has a replica of each shard. Its admin port is the next."""
+    return TABLE_PORT + 2 * shard
 
 
 def start(name: str, command: list[str]) -> None:
@@ -52,13 +57,18 @@ def stop(name: str, by: signal.Signals) -> None:
             time.sleep(0.05)
 
 
+def stop_all(names: list[str], by: signal.Signals) -> None:
+    for name in names:
+        stop(name, by)
+
+
 class Nodes:
     def __init__(self, fleet: Fleet, host: Host) -> None:
         self.fleet, self.host = fleet, host
         self.replicas = fleet.of_kind(Kind.TABLE)
         self.etcd_hosts = fleet.of_kind(Kind.ETCD)
-        replicas = joined(f"{it.name}:{TABLE_PORT}" for it in self.replicas)
-        self.table_flags = [f"--ids={replicas}", f"--secret-file={fleet.secret_file}"]
+        replicas = joined(f"{it.name}:{table_port(shard)}" for shard in range(fleet.shards) for it in self.replicas)
+        self.table_flags = [f"--ids={replicas}", f"--shards={fleet.shards}", f"--secret-file={fleet.secret_file}"]
 
     @property
     def is_upgraded(self) -> bool:
@@ -67,6 +77,13 @@ class Nodes:
     @property
     def state_dir(self) -> str:
         return "next" if self.is_upgraded else "first"
+
+    @property
+    def processes(self) -> list[str]:
+        """The names under which this release's processes are started here."""
+        if self.host.kind is Kind.TABLE:
+            return [f"{self.state_dir}-{shard}" for shard in range(self.fleet.shards)]
+        return [self.state_dir]
 
     def listed(self) -> list[dict[str, Any]]:
         try:
@@ -87,26 +104,27 @@ class Nodes:
         for path in Path().glob("*.pid"):
             stop(path.stem, signal.SIGKILL)
         shutil.rmtree("etcd", ignore_errors=True)
+        shutil.rmtree(TABLE_DIRECTORY, ignore_errors=True)
         Path("upgraded").unlink(missing_ok=True)
 
     def kill(self) -> None:
-        stop(self.state_dir, signal.SIGKILL)
-        stop("etcd", signal.SIGKILL)
+        stop_all([*self.processes, "etcd"], signal.SIGKILL)
 
     def come_back(self) -> None:
         """Starts as a new machine would: empty, and with names and ports that no node has had."""
+        shutil.rmtree(TABLE_DIRECTORY, ignore_errors=True)
         self.start_etcd()
         self.start_baton(is_replacement=True)
 
     def upgrade(self) -> None:
-        old = self.state_dir
+        old = self.processes
         Path("upgraded").touch()
         if self.host.has_gateways:
             self.start_baton()
             time.sleep(5)
-            stop(old, signal.SIGTERM)
+            stop_all(old, signal.SIGTERM)
         else:
-            stop(old, signal.SIGTERM)
+            stop_all(old, signal.SIGTERM)
             self.start_baton()
 
     def start_etcd(self) -> None:
@@ -124,8 +142,11 @@ class Nodes:
         etcd = joined(f"http://{it.name}:2379" for it in self.etcd_hosts)
         flags = [*self.table_flags, f"--zone={host.zone}"]
         if host.kind is Kind.TABLE:
-            flags += [f"--ordinal={self.replicas.index(host)}", f"--listen=0.0.0.0:{TABLE_PORT}"]
-            start(self.state_dir, [program, "ids", f"--advertise={host.name}", *flags])
+            for shard, process in enumerate(self.processes):
+                ordinal = shard * len(self.replicas) + self.replicas.index(host)
+                own = [f"--ordinal={ordinal}", f"--listen=0.0.0.0:{table_port(shard)}"]
+                own += [f"--advertise={host.name}", f"--data-dir={TABLE_DIRECTORY}/{shard}"]
+                start(process, [program, "ids", *own, *flags])
             return
         name = socket.gethostbyname(host.name) if is_replacement else host.name
         base_port = 10_000 + 1000 * self.is_upgraded + 2000 * is_replacement

@@ -11,7 +11,7 @@ from pathlib import Path
 from threading import Event
 
 from fleet import Kind
-from nodes import TABLE_ADMIN, Nodes
+from nodes import Nodes, table_port
 
 # Asking every worker would take a good part of a core.
 WORKERS_ASKED = 16
@@ -46,7 +46,7 @@ def processes(nodes: Nodes) -> dict[str, float]:
     cpu: defaultdict[str, float] = defaultdict(float)
     running = [(role, it.get(key)) for it in nodes.listed() for role, key in ((it["role"], "pid"), ("nic", "nic_pid"))]
     if nodes.host.kind is Kind.TABLE:
-        running = [("ids", path.read_text()) for path in Path().glob(f"{nodes.state_dir}.pid")]
+        running = [("ids", path.read_text()) for path in Path().glob(f"{nodes.state_dir}-*.pid")]
     for role, pid in running:
         with suppress(OSError):
             cpu[f"{role}_cpu_seconds"] += seconds(Path(f"/proc/{pid}/stat").read_text().split()[13:15])
@@ -58,7 +58,9 @@ def processes(nodes: Nodes) -> dict[str, float]:
 
 def metrics(nodes: Nodes) -> dict[str, float]:
     """Each series, summed over the nodes that answered."""
-    admins = [TABLE_ADMIN] if nodes.host.kind is Kind.TABLE else [it["admin"] for it in nodes.listed()]
+    admins = [it["admin"] for it in nodes.listed()]
+    if nodes.host.kind is Kind.TABLE:
+        admins = [f"http://127.0.0.1:{table_port(shard) + 1}" for shard in range(nodes.fleet.shards)]
     sums: defaultdict[str, float] = defaultdict(float)
     for admin in admins[:: len(admins) // WORKERS_ASKED + 1]:
         with suppress(OSError, HTTPException), urllib.request.urlopen(f"{admin}/metrics", timeout=1) as reply:

@@ -44,9 +44,20 @@ pub fn test() -> Result<()> {
                 .wait_for(&format!("a pod of {workload}"), &pods, |it| !matches!(it, "" | "0"))?;
             println!("{namespace}: {workload} has pods");
         }
+        check_table(&cluster, namespace)?;
     }
     check_zone(&cluster)?;
     check_refusals(&cluster)
+}
+
+/// Each replica claims a volume, and a pod is made to found the table.
+fn check_table(cluster: &Cluster, namespace: &str) -> Result<()> {
+    let claims = format!("-n {namespace} get pvc -l role=ids -o name");
+    cluster.wait_for("five replicas' volumes", &claims, |it| it.lines().count() == 5)?;
+    let init = format!("-n {namespace} get pods -l role=init -o name");
+    cluster.wait_for("a pod of `baton ids init`", &init, |it| !it.is_empty())?;
+    println!("{namespace}: each replica has a volume, and `baton ids init` has a pod");
+    Ok(())
 }
 
 /// `--zone` reads a label that a pod gets from its node.
@@ -145,7 +156,7 @@ impl Cluster {
         cluster.wait_for("the API server", "get --raw /readyz", |it| it == "ok")?;
         cluster.spawn(
             "kube-controller-manager --kubeconfig=config --secure-port=0 --leader-elect=false \
-             --controllers=deployment,replicaset,statefulset,serviceaccount",
+             --controllers=deployment,replicaset,statefulset,job,serviceaccount",
         )?;
         Ok(cluster)
     }

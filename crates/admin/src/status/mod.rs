@@ -30,8 +30,8 @@ pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// Empty unless a gateway was asked.
     pub models: Vec<ModelStatus>,
-    /// None unless a replica that has a table was asked.
-    pub table: Option<TableStatus>,
+    /// Each shard of the ID table of which a replica was asked, in order.
+    pub tables: Vec<TableStatus>,
     /// Empty if all is well.
     pub troubles: Vec<String>,
     /// The oldest first.
@@ -68,6 +68,8 @@ pub struct NodeStatus {
     /// Of its second tier, in host memory: `free` and `cached`.
     pub host_pages: BTreeMap<String, u64>,
     pub tokens: f64,
+    /// It is a replica, and its disk has no table.
+    pub has_empty_disk: bool,
     /// Only a gateway has this.
     pub ids: Option<GatewayIds>,
     /// Only a gateway with `--usage-log` has this.
@@ -96,8 +98,6 @@ pub struct UsageLog {
 /// How a gateway stands with the ID table.
 #[derive(Serialize, Deserialize)]
 pub struct GatewayIds {
-    /// The table to which it has restored all that it knows.
-    pub table: Option<String>,
     /// Why it refuses requests that bring an ID.
     pub refusing: Option<String>,
     /// Why its cancels get 503.
@@ -222,7 +222,7 @@ impl FleetStatus {
                 });
             }
         });
-        let table = TableStatus::best(answers.iter_mut().filter_map(|it| it.table.take()));
+        let tables = TableStatus::best(answers.iter_mut().filter_map(|it| it.table.take()));
         let mut models = ModelStatus::merged(answers.iter_mut().flat_map(|it| it.models.drain(..)));
         let (mut nodes, mut quarantine) = (Vec::new(), Vec::new());
         let mut opinions = BTreeMap::<String, Vec<Peer>>::new();
@@ -247,7 +247,7 @@ impl FleetStatus {
             node.stage = overrule(node.stage, opinions.iter().filter_map(|it| it.stage).map(Some));
         }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
-        let mut troubles = troubles(&nodes, table.as_ref(), &quarantine);
+        let mut troubles = troubles(&nodes, &tables, &quarantine);
         // With one model, the gateways' own health says as much.
         troubles
             .extend(models.iter().filter(|_| models.len() > 1).filter_map(ModelStatus::trouble));
@@ -255,14 +255,14 @@ impl FleetStatus {
         let mut unasked = BTreeSet::from_iter(opinions.into_keys());
         nodes.iter().for_each(|node| _ = unasked.remove(&node.name));
         // Gateways may share a name.
-        let mut gateways = Vec::from_iter(table.iter().flat_map(TableStatus::running_gateways));
+        let mut gateways = TableStatus::running_gateways(&tables);
         for node in &nodes {
             if let Some(index) = gateways.iter().position(|it| *it == node.name) {
                 gateways.swap_remove(index);
             }
         }
         unasked.extend(gateways);
-        Self { troubles, nodes, models, table, quarantine, unasked }
+        Self { troubles, nodes, models, tables, quarantine, unasked }
     }
 
     /// How many nodes are ready.
@@ -272,16 +272,12 @@ impl FleetStatus {
 }
 
 /// A fleet that is merely full is not in trouble.
-fn troubles(
-    nodes: &[NodeStatus],
-    table: Option<&TableStatus>,
-    quarantine: &[Ticket],
-) -> Vec<String> {
+fn troubles(nodes: &[NodeStatus], tables: &[TableStatus], quarantine: &[Ticket]) -> Vec<String> {
     let has_replica = nodes.iter().any(|node| node.stage == Some(Role::Ids));
-    let mut troubles = match table {
-        Some(table) => table.troubles(),
-        None => Vec::from_iter(has_replica.then(|| table::NO_LEADER.into())),
-    };
+    let mut troubles = Vec::from_iter(tables.iter().flat_map(TableStatus::troubles));
+    if has_replica && tables.is_empty() {
+        troubles.push(format!("the ID table {}", table::NO_LEADER));
+    }
     if nodes.iter().any(|node| node.are_transfers_stalled) {
         troubles.push("transfers between workers are stalled".into());
     }
@@ -295,13 +291,6 @@ fn troubles(
     for node in nodes.iter().filter(|node| node.health != Health::Ready) {
         let reason = node.reason.as_deref().unwrap_or("the gateways are avoiding it");
         troubles.push(format!("{} is {}: {reason}", node.name, node.health));
-    }
-    if let Some(table) = table.filter(|table| table.is_restricted()) {
-        let is_behind = |ids: &GatewayIds| ids.table.as_ref() != Some(&table.id);
-        let behind = nodes.iter().filter(|node| node.ids.as_ref().is_some_and(is_behind));
-        troubles.extend(
-            behind.map(|node| format!("{} has yet to restore to the new ID table", node.name)),
-        );
     }
     troubles.extend(refusals(nodes, "requests that bring an ID are refused", |it| &it.refusing));
     troubles.extend(refusals(nodes, "cancels get 503", |it| &it.confirms_no_cancel));
@@ -383,6 +372,7 @@ impl Contact {
             pages,
             host_pages: status.host_pages,
             tokens: metrics.get("baton_generation_tokens_total"),
+            has_empty_disk: status.role == Role::Ids && status.table.is_none(),
             ids: status.ids,
             usage_log: status.usage_log,
             requests_stuck: metrics.get("baton_requests_stuck"),

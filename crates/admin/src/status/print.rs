@@ -28,7 +28,7 @@ impl fmt::Display for FleetStatus {
         for (release, nodes) in grouped(&self.nodes, |node| node.release.as_deref()) {
             writeln!(out, "{release}: {nodes}")?;
         }
-        for line in self.table.iter().flat_map(TableStatus::summary) {
+        for line in TableStatus::summary(&self.tables) {
             writeln!(out, "{line}")?;
         }
         self.print_quarantine(out, width)?;

@@ -30,7 +30,7 @@ pub use gateway::gateway;
 pub use ids::{IdsArgs, TableAccess, check_ids, ids, lease};
 pub use nic::{command as nic_command, nic};
 pub use page_path::RdmaPort;
-pub use process::{allow_most_files, boot_id};
+pub use process::{allow_most_files, read_secret};
 pub use sidecar::{SidecarArgs, sidecar};
 pub use usage_log::{LinesLost, share_streams};
 pub use vllm::{check_installed, keep};

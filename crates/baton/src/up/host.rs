@@ -8,8 +8,9 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use baton_cluster::membership::Servers;
 use baton_protocol::{Role, Zone};
+use baton_runtime::Secret;
 
-use crate::node::{Addresses, Advertised, zone};
+use crate::node::{Addresses, Advertised, read_secret, zone};
 
 /// Below the ports that a kernel gives to outgoing connections, even with a widened range.
 const BASE_PORT: u16 = 10_000;
@@ -35,7 +36,7 @@ pub struct Host {
     pub zone: Option<Zone>,
 
     /// The replicas of the fleet's ID table, each of which is a `baton ids`. With --etcd this is
-    /// needed. [default: three that this starts]
+    /// needed. [default: three for each shard, which this starts]
     #[arg(long, value_name = "ADDRESS", value_delimiter = ',', env = "BATON_IDS")]
     pub ids: Vec<String>,
 
@@ -81,10 +82,15 @@ impl Host {
         self.advertised().map_or(node.clone(), |host| format!("{host}-{node}"))
     }
 
+    /// Whether a `baton up` on this host gives that name to a gateway.
+    pub fn is_own_gateway(&self, name: &str) -> bool {
+        name.strip_prefix(&self.name("gateway-".into())).is_some_and(|it| it.parse::<u16>().is_ok())
+    }
+
     /// A fleet that stays on loopback gets a secret of its own, unless it is given one.
-    pub fn made_up_secret(&self) -> Option<String> {
-        let is_needed = self.advertised.is_none() && env::var_os("BATON_SECRET").is_none();
-        is_needed.then(|| format!("{:032x}", rand::random::<u128>()))
+    pub fn needs_own_secret(&self) -> bool {
+        let is_given = self.secret_file.is_some() || env::var_os("BATON_SECRET").is_some();
+        self.advertised.is_none() && !is_given
     }
 
     pub fn address(&self, port: u16) -> SocketAddr {
@@ -120,9 +126,15 @@ impl Host {
         command.args(self.insecure_without_secret.then_some("--insecure-without-secret"));
     }
 
+    /// The secret that its nodes have.
+    pub fn read_secret(&self, own: Option<&str>) -> Result<Secret> {
+        let given = read_secret(self.secret_file.as_deref())?;
+        Ok(given.unwrap_or_else(|| Secret::new(own.unwrap_or_default())))
+    }
+
     /// Gives a command this fleet's secret.
-    pub fn secret(&self, command: &mut Command, made_up: Option<&str>) {
-        command.envs(made_up.map(|secret| ("BATON_SECRET", secret)));
+    pub fn secret(&self, command: &mut Command, own: Option<&str>) {
+        command.envs(own.map(|secret| ("BATON_SECRET", secret)));
         if let Some(file) = &self.secret_file {
             command.arg("--secret-file").arg(file);
         }

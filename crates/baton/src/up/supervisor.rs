@@ -53,16 +53,6 @@ pub struct Supervisor {
     pub log_socket: Option<File>,
     /// One of its processes has given up on that log's disk.
     pub has_lost_lines: bool,
-    pub vitals: watch::Sender<Vitals>,
-}
-
-/// What is certain of a node's processes, sooner than the roster says it.
-#[derive(Clone, Copy, Default)]
-pub struct Vitals {
-    /// From before a process starts until it has gone.
-    pub is_running: bool,
-    /// When the last one was found to have gone.
-    pub ended_at: Option<Instant>,
 }
 
 impl Supervisor {
@@ -78,9 +68,7 @@ impl Supervisor {
         let mut back_off = BACK_OFF_MIN;
         loop {
             let born = Instant::now();
-            self.vitals.send_modify(|vitals| vitals.is_running = true);
             let ending = self.run_once(&roster, place, stop.clone()).await;
-            self.vitals.send_replace(Vitals { is_running: false, ended_at: Some(Instant::now()) });
             if stop.has_changed().unwrap_or(true) {
                 break;
             }
@@ -172,7 +160,7 @@ impl Supervisor {
             _ = signal(pid, Signal::QUIT).and_then(|()| signal(pid, Signal::CONT));
             self.has_lost_lines |= timeout(USAGE_LOG_TIMEOUT, child.wait()).await.is_err();
         }
-        // Nodes keep nothing else on disk, and a frozen one would heed no gentler signal.
+        // A replica has synced all that it has confirmed, and a frozen node would heed no gentler signal.
         _ = child.start_kill();
         let status = child.wait().await?;
         self.has_lost_lines |= status.code() == Some(LinesLost::STATUS.into());
@@ -192,14 +180,14 @@ impl Supervisor {
         // Before the rest, which may end with flags for another program.
         let flags = self.addresses.flags().chain(["--supervised".into()]);
         let input = self.log_socket.as_ref().map(File::try_clone).transpose()?;
-        this_program(&self.command, 1, flags)
+        this_program(&self.command, flags)
             .stdin(input.map_or_else(Stdio::null, Stdio::from))
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()
     }
 
-    fn entry(&self, pid: u32, nic_pid: Option<u32>) -> Entry {
+    pub fn entry(&self, pid: u32, nic_pid: Option<u32>) -> Entry {
         let address = |bound| self.host.as_ref().map_or(format!("{bound}"), |host| host.of(bound));
         let url = |scheme, bound| format!("{scheme}://{}", address(bound));
         Entry {
@@ -217,18 +205,17 @@ impl Supervisor {
     }
 }
 
-/// `command`, with `flags` after the first `words` of its arguments. It runs this very program,
+/// `command`, with `flags` after its subcommand. It runs this very program,
 /// whose file may have been replaced by another release.
-pub(super) fn this_program(
+fn this_program(
     command: &std::process::Command,
-    words: usize,
     flags: impl IntoIterator<Item = String>,
 ) -> Command {
     let mut copy = Command::new("/proc/self/exe");
     copy.arg0(command.get_program())
-        .args(command.get_args().take(words))
+        .args(command.get_args().take(1))
         .args(flags)
-        .args(command.get_args().skip(words))
+        .args(command.get_args().skip(1))
         .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
         // A terminal's Ctrl-C goes to a whole group, and is meant for `up` alone.
         .process_group(0)

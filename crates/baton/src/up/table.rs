@@ -1,145 +1,158 @@
-//! The ID table of a fleet that is all on this machine.
-//!
-//! A new table cannot know which gateways exist, so it restricts IDs and cancels until it is told
-//! that none is missing. `baton up` started them all, and so can tell it.
+//! The ID table of a fleet that is all on this machine. It stays in the state directory from one run
+//! to the next.
 
-use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use baton_admin::signal;
-use baton_admin::status::{Contact, FleetStatus, GatewayIds, TableStatus};
+use anyhow::{Context, Result, bail, ensure};
+use baton_admin::status::{Contact, FleetStatus};
+use baton_ids::shell::operator;
 use baton_protocol::Role;
-use rustix::process::Signal;
-use tokio::net::TcpSocket;
-use tokio::sync::watch;
+use baton_protocol::table::{LeaseStatus, Order, Shard};
+use baton_runtime::Secret;
+use tempfile::TempDir;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::last_run::{ID_MEMORY, LastRun};
-use super::supervisor::{Roster, Supervisor, Vitals, log, this_program};
-use crate::node::{Addresses, allow_most_files};
 use crate::state_dir::Entry;
 
-/// With one, every crash would lose the table.
+/// Of each shard. With one, every crash would stop the table.
 pub(super) const REPLICAS: u16 = 3;
 
-const POLL: Duration = Duration::from_millis(250);
-const START_POLL: Duration = Duration::from_millis(20);
+/// A file beside the replicas' directories, with the number of shards. Once it is there, no table is
+/// founded: replicas that have none have lost it.
+const FOUNDED: &str = "founded";
+
+const POLL: Duration = Duration::from_millis(5);
+/// From when the replicas have read their disks.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
+const WHOLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct OwnTable {
-    /// `baton ids confirm`, with the addresses and the secret.
-    confirm: Command,
-    /// Each with its place in the roster.
-    gateways: Vec<(usize, watch::Receiver<Vitals>)>,
-}
-
-/// Chooses the ports that nodes were to pick for themselves. The sockets never listen. They keep any
-/// other program, or fleet, from being given a port before its node has started, or while it restarts.
-pub(super) fn reserve_ports(supervisors: &mut [Supervisor]) -> Result<Vec<TcpSocket>> {
-    allow_most_files();
-    let reserve = |address: &mut SocketAddr| {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(*address)?;
-        *address = socket.local_addr()?;
-        anyhow::Ok(socket)
-    };
-    let addresses = supervisors.iter_mut().flat_map(|it| {
-        let Addresses { listen, admin, http, nic } = &mut it.addresses;
-        [listen, admin].into_iter().chain(http).chain(nic)
-    });
-    let unchosen = addresses.filter(|it| it.port() == 0);
-    unchosen.map(reserve).collect::<Result<_>>().context("cannot find a free port")
+    directory: PathBuf,
+    shards: u16,
+    is_founded: bool,
+    /// The replicas' `--run-dir`. They all end with this process, so the next run needs nothing of it.
+    run_directory: Option<TempDir>,
 }
 
 impl OwnTable {
-    pub fn new(confirm: Command, supervisors: &[Supervisor]) -> Self {
-        let gateways = supervisors.iter().enumerate().filter(|(_, it)| it.role == Role::Gateway);
-        let gateways = gateways.map(|(place, it)| (place, it.vitals.subscribe())).collect();
-        Self { confirm, gateways }
+    /// `directory` is to have a directory for each replica.
+    pub fn find(directory: PathBuf, shards: u16) -> Result<Self> {
+        let path = directory.join(FOUNDED);
+        let founded = match fs::read_to_string(&path) {
+            Ok(text) => text.trim().parse::<u16>().ok(),
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) => bail!("cannot read {}: {error}", path.display()),
+        };
+        if let Some(found) = founded {
+            ensure!(
+                found == shards,
+                "--shards {shards}: this directory's ID table has {found}. Say --shards {found}, or {}",
+                how_to_discard(&directory)
+            );
+        }
+        let run_directory = TempDir::with_prefix_in("baton-up-", "/dev/shm").ok();
+        Ok(Self { directory, shards, is_founded: founded.is_some(), run_directory })
     }
 
-    /// Lifts the restrictions of each new table, as soon and as far as that is true.
-    pub async fn keep_confirmed(&self, roster: &Roster, last_run: &LastRun) -> Infallible {
-        let mut interval = START_POLL;
-        loop {
-            sleep(interval).await;
-            let nodes = Vec::from_iter(roster.borrow().iter().flatten().cloned());
-            let Some(table) = ask(&nodes, &[Role::Ids]).await.table else { continue };
-            last_run.note_this_run();
-            if !table.is_restricted() {
-                interval = POLL;
-            } else if let Err(error) = self.confirm_if_true(&table, roster, last_run).await {
-                log("up", format_args!("cannot confirm the ID table: {error:#}"));
-                interval = POLL;
+    pub fn replica_flags(&self, command: &mut Command, ordinal: u16) {
+        command.arg(format!("--ordinal={ordinal}"));
+        command.arg("--data-dir").arg(self.directory.join(ordinal.to_string()));
+        if let Some(directory) = &self.run_directory {
+            command.arg("--run-dir").arg(directory.path());
+        }
+    }
+
+    /// Founds the table in the first run. In any run, it ends the leases of earlier runs' gateways,
+    /// whose names `is_own` knows, and confirms it. That is true only while no gateway has started.
+    pub async fn open(
+        &self,
+        nodes: &[Entry],
+        secret: &Secret,
+        is_own: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let replicas = Vec::from_iter(nodes.iter().filter(|it| it.role == Role::Ids).cloned());
+        let ids = Vec::from_iter(replicas.iter().map(|replica| replica.address.clone()));
+        if self.is_founded {
+            self.until_led(&replicas).await?;
+        } else {
+            operator::init(&ids, self.shards, secret, false).await?;
+        }
+        for index in 0..self.shards {
+            let shard = Shard { index, count: self.shards };
+            loop {
+                let status = operator::status(&ids, shard, secret).await?;
+                let left = status.leases.iter().filter(|it| is_own(&it.lessee.name));
+                let mut orders =
+                    Vec::from_iter(left.map(|&LeaseStatus { lease, renewed_at, .. }| {
+                        Order::Retire { lease, renewed_at }
+                    }));
+                // Whoever has discarded a table by hand says whether its IDs may be forgotten.
+                if !status.restrictions.confirms_no_cancel_for.is_zero() {
+                    orders.push(Order::Confirm { none_lost: !self.is_founded });
+                }
+                let mut are_done = true;
+                for order in orders {
+                    are_done &= operator::order(&ids, shard, secret, status.table, order).await?;
+                }
+                if are_done {
+                    break;
+                }
             }
         }
-    }
-
-    async fn confirm_if_true(
-        &self,
-        table: &TableStatus,
-        roster: &Roster,
-        last_run: &LastRun,
-    ) -> Result<()> {
-        if table.leader.is_none() || !self.have_all_restored(table, roster).await {
-            return Ok(());
-        }
-        // Only now, since a gateway that has just answered may be the successor of one that is lost.
-        let mut exits = self.gateways.iter().filter_map(|(_, vitals)| vitals.borrow().ended_at);
-        let is_none_lost = exits.all(|at| at.elapsed() >= ID_MEMORY) && !last_run.is_recent();
-        if !is_none_lost && table.confirms_no_cancel_for_ms == 0 {
-            return Ok(());
-        }
-        let mut flags = vec![format!("--table={}", table.id)];
-        flags.extend(is_none_lost.then(|| "--none-lost".into()));
-        let said = this_program(&self.confirm, 2, flags).kill_on_drop(true).output().await?;
-        ensure!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr).trim());
-        if !is_none_lost {
-            log(
-                "up",
-                "the ID table is new, and a gateway has exited: IDs are refused for a minute",
-            );
+        if !self.is_founded {
+            let path = self.directory.join(FOUNDED);
+            fs::write(&path, format!("{}\n", self.shards))
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(())
     }
 
-    /// Whether the table is known to be empty. It freezes the gateways, so that it stays so.
-    pub async fn ends_empty(&self, roster: &Roster) -> bool {
-        let Some(running) = self.running(roster) else { return false };
-        running.iter().for_each(|gateway| _ = signal(gateway.pid, Signal::STOP));
-        let nodes = Vec::from_iter(roster.borrow().iter().flatten().cloned());
-        let status = timeout(POLL, ask(&nodes, &[Role::Ids])).await;
-        // A gateway may yet be woken to finish its usage log, and must add no record then.
-        let replicas = nodes.iter().filter(|node| node.role == Role::Ids);
-        replicas.for_each(|replica| _ = signal(replica.pid, Signal::STOP));
-        let is_whole = |it: &TableStatus| it.is_leader && !it.is_restricted();
-        status.is_ok_and(|it| it.table.is_some_and(|it| is_whole(&it) && it.records == 0))
-    }
-
-    /// None while one of the gateways that run has yet to be listed.
-    fn running(&self, roster: &Roster) -> Option<Vec<Entry>> {
-        let running = self.gateways.iter().filter(|(_, vitals)| vitals.borrow().is_running);
-        running.map(|&(place, _)| roster.borrow()[place].clone()).collect()
-    }
-
-    /// A gateway that starts from now on cannot have a lease of an earlier table.
-    async fn have_all_restored(&self, table: &TableStatus, roster: &Roster) -> bool {
-        let Some(running) = self.running(roster) else { return false };
-        let has_restored = |ids: GatewayIds| ids.table.as_ref() == Some(&table.id);
-        let mut gateways = ask(&running, &[Role::Gateway]).await.nodes.into_iter();
-        gateways.all(|gateway| gateway.ids.is_some_and(has_restored))
+    /// Fails at once if a shard has lost most of its disks, since no wait would help.
+    async fn until_led(&self, replicas: &[Entry]) -> Result<()> {
+        let began = Instant::now();
+        for group in replicas.chunks(REPLICAS.into()) {
+            loop {
+                let FleetStatus { tables, nodes, .. } = ask(group, &[Role::Ids]).await;
+                if tables.iter().any(|table| table.is_leader) {
+                    break;
+                }
+                let is_lost = nodes.iter().filter(|it| it.has_empty_disk).count() > group.len() / 2;
+                let reasons = nodes.iter().filter_map(|it| Some((&it.name, it.reason.as_ref()?)));
+                ensure!(
+                    !is_lost && began.elapsed() < LEADER_TIMEOUT,
+                    "the ID table {}. Put its files back, or {}{}",
+                    if is_lost { "has lost most of its replicas' files" } else { "does not start" },
+                    how_to_discard(&self.directory),
+                    String::from_iter(reasons.map(|(name, reason)| format!("\n{name}: {reason}")))
+                );
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
     }
 }
 
-/// Returns once every replica votes, and no gateway refuses an ID or a cancel.
-pub(super) async fn until_open(nodes: &[Entry]) {
-    while !ask(nodes, &[Role::Gateway, Role::Ids]).await.troubles.is_empty() {
-        sleep(START_POLL).await;
-    }
+fn how_to_discard(directory: &Path) -> String {
+    format!(
+        "remove {} to start a new one, which knows no earlier ID or cancel",
+        directory.display()
+    )
+}
+
+/// Returns once every replica votes, and no gateway refuses an ID or a cancel. A trouble that lasts,
+/// such as a disk that is nearly full, is for `baton status` to report.
+pub(super) async fn until_whole(nodes: &[Entry]) {
+    let whole = async {
+        while !ask(nodes, &[Role::Gateway, Role::Ids]).await.troubles.is_empty() {
+            sleep(POLL).await;
+        }
+    };
+    _ = timeout(WHOLE_TIMEOUT, whole).await;
 }
 
 pub(super) async fn ask(nodes: &[Entry], roles: &[Role]) -> FleetStatus {

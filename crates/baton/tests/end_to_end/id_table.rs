@@ -1,7 +1,7 @@
 //! The ID table as a fleet sees it: new, without some or all of its replicas, and out of reach.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_admin::status::{Contact, FleetStatus, TableStatus};
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
@@ -16,17 +16,19 @@ use crate::support::{
 fn table_of(fleet: &Fleet) -> TableStatus {
     let replicas = fleet.nodes_of(Role::Ids).unwrap();
     let contacts = Vec::from_iter(replicas.into_iter().map(Contact::from));
-    wait_for("a leader", || FleetStatus::take(&contacts).table.filter(|it| it.is_leader))
+    wait_for("a leader", || FleetStatus::take(&contacts).tables.pop().filter(|it| it.is_leader))
 }
 
-/// Returns once `baton up` has a new table.
+/// Returns once `baton up` has started them all again.
 fn kill_every_replica(fleet: &Fleet) {
-    let (old, replicas) = (table_of(fleet).id, fleet.nodes_of(Role::Ids).unwrap());
+    let replicas = fleet.nodes_of(Role::Ids).unwrap();
     // Or one that is back could copy the table from one that has yet to die.
     for blow in [Signal::STOP, Signal::KILL] {
         replicas.iter().for_each(|replica| signal(replica.pid, blow).unwrap());
     }
-    wait_until("a new table", || table_of(fleet).id != old);
+    for old in replicas {
+        wait_until("a new process", || fleet.node(&old.name).unwrap().pid != old.pid);
+    }
 }
 
 /// Whether `baton status` succeeds, and what it says.
@@ -63,7 +65,7 @@ fn the_table_outlives_each_of_its_leaders_in_turn() {
 
 /// The wait is shorter than either restriction of a table that nobody confirms.
 #[test]
-fn up_mends_the_loss_of_every_replica_and_no_id_or_cancel_is_forgotten() {
+fn up_restarts_every_replica_and_no_id_or_cancel_is_forgotten() {
     let fleet = start("--gateways 2 --decode 1");
     let (first, other) = (gateway(&fleet, 0), gateway(&fleet, 1));
     for _ in 0..2 {
@@ -83,7 +85,7 @@ fn up_mends_the_loss_of_every_replica_and_no_id_or_cancel_is_forgotten() {
 }
 
 #[test]
-fn up_does_not_say_that_none_is_lost_just_after_a_gateway_has_exited() {
+fn a_cancel_outlives_its_gateway_and_every_replica_and_no_id_is_refused() {
     for flags in ["", "--no-restart gateway-0"] {
         let fleet = start(&format!("--gateways 2 --decode 1 {flags}"));
         let (cancelled, other) = (Chat::new(1, 1), gateway(&fleet, 1));
@@ -92,16 +94,14 @@ fn up_does_not_say_that_none_is_lost_just_after_a_gateway_has_exited() {
         kill_every_replica(&fleet);
 
         wait_until("cancels to be confirmed", || other.cancel(&Chat::new(1, 1)) == 200);
-        // Only the gateway that has gone knew of that cancel.
-        assert_eq!(other.ask(&cancelled).ending, "unavailable");
+        assert_eq!(other.ask(&cancelled).ending, "cancelled");
         other.assert_answers(&Chat::new(1, 2).without("x-request-id"));
-        let (is_well, said) = status(&fleet);
-        assert!(!is_well && said.contains("refuses clients' own IDs for"), "{said}");
+        other.assert_answers(&Chat::new(1, 2));
     }
 }
 
 #[test]
-fn up_confirms_no_table_while_a_gateway_that_runs_has_yet_to_restore() {
+fn a_frozen_gateway_holds_up_only_its_own_cancels_after_every_replica_has_restarted() {
     let fleet = start("--gateways 2 --decode 1");
     let (chat, frozen) = (Chat::new(1, ENDLESS), fleet.node("gateway-0").unwrap().pid);
     let stream = gateway(&fleet, 0).open(&chat);
@@ -109,7 +109,7 @@ fn up_confirms_no_table_while_a_gateway_that_runs_has_yet_to_restore() {
     kill_every_replica(&fleet);
     sleep(Duration::from_secs(6));
     assert_eq!(gateway(&fleet, 1).cancel(&chat), 503);
-    assert_eq!(gateway(&fleet, 1).ask(&Chat::new(1, 1)).ending, "unavailable");
+    gateway(&fleet, 1).assert_answers(&Chat::new(1, 1));
 
     signal(frozen, Signal::CONT).unwrap();
     chat.assert_cut_short(&stream.answer(), "cancelled");
@@ -145,11 +145,6 @@ fn a_new_table_says_what_it_refuses_until_an_operator_confirms_it() {
     wait_for_trouble(&[&a], "at a, cancels get 503: ");
     wait_for_trouble(&replicas, "run `baton ids confirm --none-lost` if");
     wait_for_trouble(&replicas, "confirm` if every gateway that runs is among the 1 that have");
-    let (relays, ids) = stage.relays_to_table();
-    relays.iter().for_each(|relay| relay.cut(true));
-    let cut_off = stage.start_with("b", &ids);
-    wait_for_trouble(&[&cut_off, replicas[0]], "b has yet to restore");
-    drop(cut_off);
 
     output(&mut stage.table.command("ids confirm"));
     wait_until("a cancel to be confirmed", || a.api().cancel(&Chat::new(1, 1)) == 200);
@@ -218,9 +213,50 @@ fn a_gateway_that_is_cut_off_from_the_table_ends_its_streams_resumably_before_it
     let before = stream.answer();
     chat.assert_cut_short(&before, "unavailable");
     wait_until("it to exit", || !b.is_running());
-    let resumed = chat.header("last-event-id", &before.event_ids.last().unwrap().0);
+    let resumed = chat.resuming(&before);
     let after = a.ready_api().open(&resumed).read_events(2);
     assert!(chat.expected().starts_with(&(before.text + &after.text)));
+}
+
+#[test]
+fn a_stream_waits_half_a_minute_for_the_table_with_pings_and_can_then_be_resumed() {
+    let mut stage = Stage::sampled(Table::start(""));
+    let (a, chat) = (stage.start("a"), Chat::sampled(1, 200));
+    let mut stream = a.ready_api().open(&chat);
+    let (before, lost_at) = (stream.read_events(1), Instant::now());
+    let mut other = a.api().open(&Chat::sampled(1, ENDLESS));
+    stage.table.kill(&[0, 1, 2]);
+    let mut heard_at = Instant::now();
+    while other.paragraph().is_some() {
+        assert!(heard_at.elapsed() < Duration::from_secs(15), "it had no ping");
+        heard_at = Instant::now();
+    }
+    assert!(lost_at.elapsed() > Duration::from_secs(29), "{:?}", lost_at.elapsed());
+    let before = stream.read_on(before);
+    chat.assert_cut_short(&before, "unavailable");
+
+    stage.table.start_replicas();
+    assert_normal(&a);
+    let mut whole = a.api().ask(&chat.resuming(&before));
+    whole.text.insert_str(0, &before.text);
+    chat.assert_answered(&whole);
+}
+
+#[test]
+fn an_answer_that_is_no_longer_kept_is_expired_and_never_made_again() {
+    let fleet = start("--decode 1 --sampled --keep-answers 1m");
+    let (api, chat) = (gateway(&fleet, 0), Chat::sampled(1, 20));
+    let (answer, ended_at) = (api.ask(&chat), Instant::now());
+    // A retry would keep it for another minute.
+    sleep(Duration::from_secs(30));
+    wait_until("it to go", || table_of(&fleet).records == 0);
+    assert!(ended_at.elapsed() > Duration::from_secs(59));
+    kill_every_replica(&fleet);
+    wait_until("all to be well", || status(&fleet).0);
+    for retry in [chat.clone(), chat.resuming(&answer)] {
+        assert_eq!(api.ask(&retry).ending, "expired");
+    }
+    api.assert_answers(&chat.with("max_tokens", 21));
 }
 
 #[test]

@@ -49,11 +49,16 @@ fn replica_ip(etcd: Ipv4Addr, ordinal: u8) -> Ipv4Addr {
     Ipv4Addr::new(a, b, c, FIRST_REPLICA + ordinal)
 }
 
-/// The replicas of the ID table, once it has been confirmed as a new fleet's.
+/// The replicas of the ID table, once it has been founded, and confirmed as a new fleet's.
 fn start_table(etcd: Ipv4Addr) -> Vec<Pod> {
     let start = |ordinal| Pod::start("baton-ids", replica_ip(etcd, ordinal), etcd);
     let pods = Vec::from_iter((0..replicas("baton-ids")).map(start));
+    // It runs again at each `kubectl apply`.
+    for _ in 0..2 {
+        Pod::start("baton-ids-init", etcd, etcd).process.wait_for_success();
+    }
     for pod in &pods {
+        assert!(pod.passes("startupProbe"));
         wait_until("the probes", || pod.passes("readinessProbe") && pod.passes("livenessProbe"));
     }
     let ids = pods.iter().map(|pod| format!("{}:{}", pod.ip, pod.port(&"calls".into())));
@@ -61,7 +66,7 @@ fn start_table(etcd: Ipv4Addr) -> Vec<Pod> {
     pods
 }
 
-/// A workload's container, with a loopback address for its network and a directory for its volume.
+/// A workload's container, with a loopback address for its network and a directory for its volumes.
 struct Pod {
     ip: Ipv4Addr,
     container: Value,
@@ -75,14 +80,16 @@ impl Pod {
         let volume = tempfile::tempdir().unwrap();
         fs::write(volume.path().join("secret"), SECRET).unwrap();
         fs::write(volume.path().join("api-keys"), "tenant key\n").unwrap();
-        let mount = container["volumeMounts"][0]["mountPath"].as_str().unwrap();
         let mut changes = vec![
-            (format!("={mount}/"), format!("={}/", volume.path().display())),
             // Or the stream that is to be drained would be over before the drain began.
             ("--drain-delay=5s".into(), "--drain-delay=0s".into()),
             ("0.0.0.0".into(), ip.to_string()),
             ("//baton-etcd:".into(), format!("//{etcd}:")),
         ];
+        changes.extend(list(&container["volumeMounts"]).map(|mount| {
+            let mount = mount["mountPath"].as_str().unwrap();
+            (format!("={mount}/"), format!("={}/", volume.path().display()))
+        }));
         let replica = |ordinal| {
             (format!("baton-ids-{ordinal}.baton-ids:"), format!("{}:", replica_ip(etcd, ordinal)))
         };

@@ -17,10 +17,6 @@ fn routes(fleet: &Fleet) -> [(Gateway, Gateway); 5] {
     [(a, a), (a.over_http2(), a.over_http2()), (a, b.over_http2()), (b.over_http2(), c), (c, a)]
 }
 
-fn resuming(chat: &Chat, read: &Answer) -> Chat {
-    chat.header("last-event-id", &read.event_ids.last().unwrap().0)
-}
-
 /// Resuming after any event of `answer` gives exactly the rest.
 #[track_caller]
 fn assert_resumes_anywhere(gateway: Gateway, chat: &Chat, answer: &Answer) {
@@ -31,9 +27,8 @@ fn assert_resumes_anywhere(gateway: Gateway, chat: &Chat, answer: &Answer) {
     }
 }
 
-/// It takes so long to catch up that it has its status before its answer has a name.
 #[test]
-fn a_resume_that_is_generated_again_is_served_with_a_usage_log() {
+fn a_resume_whose_decode_and_gateway_were_lost_is_served_with_a_usage_log() {
     let log = tempfile::NamedTempFile::new().unwrap();
     let fleet = start(&format!("--decode 1 --roles fixed --usage-log {}", log.path().display()));
     let chat = Chat::new(1, 270);
@@ -66,8 +61,8 @@ fn a_stream_that_was_cut_off_resumes_after_its_last_event() {
     for (first, next) in routes(&fleet) {
         let chat = Chat::new(2, 40);
         let beginning = first.open(&chat).read_events(1);
-        let middle = next.open(&resuming(&chat, &beginning)).read_events(1);
-        let end = first.ask(&resuming(&chat, &middle));
+        let middle = next.open(&chat.resuming(&beginning)).read_events(1);
+        let end = first.ask(&chat.resuming(&middle));
         assert_eq!(beginning.text + &middle.text + &end.text, chat.expected());
         assert_eq!(end.ending, "length");
     }
@@ -86,14 +81,14 @@ fn a_retry_is_refused_as_busy_when_a_new_request_would_be() {
     let rival = first.open(&rival);
     assert_eq!(first.ask(&Chat::new(250, 1)).ending, "busy");
     for gateway in [first, other] {
-        for retry in [resuming(&chat, &beginning), chat.clone()] {
+        for retry in [chat.resuming(&beginning), chat.clone()] {
             assert_eq!(gateway.send(&retry).reply().status, 429);
         }
     }
 
     drop(rival);
     wait_until_idle(&fleet);
-    let more = other.open(&resuming(&chat, &beginning)).read_events(2);
+    let more = other.open(&chat.resuming(&beginning)).read_events(2);
     assert!(chat.expected().starts_with(&(beginning.text + &more.text)));
 }
 
@@ -141,7 +136,7 @@ fn a_stream_resumes_elsewhere_when_its_gateway_is_gone_for_good() {
     signal(fleet.node("gateway-0").unwrap().pid, Signal::KILL).unwrap();
 
     let retries: Vec<_> = (chats.iter().zip(&beginnings).zip([1, 2].into_iter().cycle()))
-        .map(|((chat, read), index)| gateway(&fleet, index).send(&resuming(chat, read)))
+        .map(|((chat, read), index)| gateway(&fleet, index).send(&chat.resuming(read)))
         .collect();
     for ((chat, beginning), retry) in chats.iter().zip(beginnings).zip(retries) {
         let mut rest = retry.reply().answer();
@@ -192,19 +187,16 @@ fn a_request_id_is_private_to_its_tenant() {
 }
 
 #[test]
-fn of_simultaneous_duplicates_one_completes_and_none_is_wrong() {
-    let fleet = start(THREE_GATEWAYS);
+fn simultaneous_duplicates_all_complete_with_one_text() {
+    let fleet = start(&format!("{THREE_GATEWAYS} --sampled"));
     for (first, next) in routes(&fleet) {
-        let chat = Chat::new(2, 20);
+        let chat = Chat::sampled(2, 20);
         let pending: Vec<_> =
             [first, next].repeat(6).into_iter().map(|it| it.send(&chat)).collect();
         let answers: Vec<_> = pending.into_iter().map(|it| it.reply().answer()).collect();
-        assert!(answers.iter().any(|answer| answer.ending == "length"));
         for answer in &answers {
-            match &*answer.ending {
-                "superseded" => chat.assert_cut_short(answer, "superseded"),
-                _ => chat.assert_answered(answer),
-            }
+            chat.assert_answered(answer);
+            assert_eq!(answer.text, answers[0].text);
         }
     }
     wait_until_idle(&fleet);
@@ -300,7 +292,7 @@ fn an_answer_ends_before_its_stop_string_at_every_resume_and_replay() {
         let stop = [text[24..38].to_owned(), format!("{}!", &text[3..12])];
         let chat = chat.with("stop", &stop[..]);
         let beginning = first.open(&chat).read_events(1);
-        let rest = next.ask(&resuming(&chat, &beginning));
+        let rest = next.ask(&chat.resuming(&beginning));
         assert_eq!((&*(beginning.text + &rest.text), &*rest.ending), (&text[..24], "stop"));
 
         let replay = first.ask(&chat);
@@ -320,7 +312,7 @@ fn the_same_id_and_body_at_another_route_is_a_conflict() {
         let chat = Chat::new(2, 5).with("prompt", "another prompt").with("input", "a third");
         let answer = first.ask(&chat);
         for path in ["/v1/completions", "/v1/responses"] {
-            for chat in [chat.clone(), resuming(&chat, &answer)] {
+            for chat in [chat.clone(), chat.resuming(&answer)] {
                 let pending = next.request("POST", path, &chat.headers, chat.body.to_string());
                 let mut reply = pending.reply();
                 assert_eq!(reply.status, 409, "{path}");

@@ -20,7 +20,6 @@ fn one_with_no_id_needs_no_table_however_many_uploads_its_tenant_has() {
     let mut others = Vec::from_iter((0..300).map(|it| upload(&format!("X-Request-Id: {it}\r\n"))));
     sleep(Duration::from_secs(1));
     let mut last = upload("");
-    // A made-up ID that is not opened within 11 s is announced to the table.
     for _ in 0..2 {
         sleep(Duration::from_secs(6));
         others.iter_mut().chain([&mut last]).for_each(|it| _ = it.write_all(b" "));

@@ -65,7 +65,7 @@ fn a_node_that_dies_comes_back_at_the_same_addresses() {
         assert_eq!((&after.admin, &after.url), (&before.admin, &before.url));
         assert!(before.nic_pid.is_none_or(|nic| !is_running(nic)), "a NIC outlived its decode");
         wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
-        // Or the next replica's death would lose the table.
+        // Or the next replica's death would stop the table.
         wait_until("its own health", || after.status().is_ok_and(|it| it["ready"] == true));
         gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
     }
@@ -132,7 +132,8 @@ fn however_up_ends_it_leaves_no_process_even_a_frozen_one() {
         } else {
             assert!(status.success());
             assert!(!pids.iter().copied().any(is_running));
-            assert_eq!(fs::read_dir(directory).unwrap().count(), 0);
+            let left = fs::read_dir(directory).unwrap().map(|it| it.unwrap().file_name());
+            assert_eq!(BTreeSet::from_iter(left), ["ids", "secret"].map(Into::into).into());
         }
     }
 }
@@ -311,7 +312,7 @@ fn assert_a_cancel_outlasts(ending: Signal) {
     wait_until("it to end", || !is_running(up.id()) && !is_running(first));
     let (_up, fleet, _directory) = up_in(directory, "true");
     wait_until("the next fleet", || fleet.node("gateway-0").is_ok_and(|it| it.pid != first));
-    assert_eq!(gateway(&fleet, 0).ask(&chat).ending, "unavailable", "it was served");
+    assert_eq!(gateway(&fleet, 0).ask(&chat).ending, "cancelled");
     gateway(&fleet, 0).assert_answers(&chat.without("x-request-id"));
 }
 
@@ -422,26 +423,25 @@ fn a_vllm_that_will_not_stop_is_killed_though_every_process_was_signalled() {
 /// To open a pipe that nobody reads blocks, as any write to a stuck disk does.
 #[test]
 fn nodes_are_restarted_while_the_state_directory_is_stuck() {
-    for file in ["last-run", "fleet.new"] {
-        let fleet = start("--decode 1");
-        let (pipe, stuck) = (fleet.state_dir().join("pipe"), fleet.state_dir().join(file));
-        output(Command::new("mkfifo").arg(&pipe));
-        output(Command::new("ln").arg("-f").args([&pipe, &stuck]));
-        let decode = fleet.node("decode-0").unwrap();
-        let pid = || decode.status().ok()?["pid"].as_u64();
-        let is_restarted = |_| {
-            sleep(Duration::from_millis(1200));
-            let (killed, began) = (wait_for("decode to answer", pid), Instant::now());
-            signal(killed as u32, Signal::KILL).unwrap();
-            let is_new = || pid().is_some_and(|it| it != killed);
-            wait_until("its restart", || is_new() || began.elapsed() > PATIENCE / 2);
-            is_new()
-        };
-        let restarts = (0..2).take_while(|&it| is_restarted(it)).count();
-        fs::remove_file(&stuck).unwrap();
-        let _reader = fs::File::options().read(true).write(true).open(&pipe).unwrap();
-        assert_eq!(restarts, 2, "while {file} was stuck");
-    }
+    let fleet = start("--decode 1");
+    let stuck = fleet.state_dir().join("fleet.new");
+    let pipe = fleet.state_dir().join("pipe");
+    output(Command::new("mkfifo").arg(&pipe));
+    output(Command::new("ln").arg("-f").args([&pipe, &stuck]));
+    let decode = fleet.node("decode-0").unwrap();
+    let pid = || decode.status().ok()?["pid"].as_u64();
+    let is_restarted = |_| {
+        sleep(Duration::from_millis(1200));
+        let (killed, began) = (wait_for("decode to answer", pid), Instant::now());
+        signal(killed as u32, Signal::KILL).unwrap();
+        let is_new = || pid().is_some_and(|it| it != killed);
+        wait_until("its restart", || is_new() || began.elapsed() > PATIENCE / 2);
+        is_new()
+    };
+    let restarts = (0..2).take_while(|&it| is_restarted(it)).count();
+    fs::remove_file(&stuck).unwrap();
+    let _reader = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    assert_eq!(restarts, 2);
 }
 
 /// A worker whose vLLM is a script that starts an engine so. With it, its keeper, vLLM and that engine.

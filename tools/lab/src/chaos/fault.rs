@@ -18,6 +18,7 @@ use super::{
     args::name_of,
     lone_core::LoneCore,
     names::Attack,
+    table::TableFault,
     tamper::{Pool, Tier},
 };
 use crate::{
@@ -128,6 +129,7 @@ pub enum FaultKind {
         failure: ZoneFailure,
         lasts: Duration,
     },
+    Table(TableFault),
     Attack {
         attack: Attack,
         victim: Victim,
@@ -197,6 +199,7 @@ impl Injected {
             FaultKind::SlowLinks { mbit_per_s, .. } => format!("{mbit_per_s} Mbit/s"),
             FaultKind::TakeHalfOfCore { .. } => "starve gateway-0".into(),
             FaultKind::Zone { failure, .. } => format!("zone {}", name_of(failure)),
+            FaultKind::Table(fault) => fault.label(),
             FaultKind::OneCore => "workers on one core".into(),
             FaultKind::Limp { victim, .. } => format!("{} limps", victim.node_name()),
             FaultKind::Drain(_) => format!("drain {}", self.drained.as_deref().unwrap_or_default()),
@@ -322,6 +325,7 @@ impl Fault {
                 }
                 count("nodes", zone.len() as u64)
             }
+            FaultKind::Table(fault) => count("replicas", fault.inject(fleet)?),
             FaultKind::OneCore => count("threads", one_core(fleet)?),
             FaultKind::Limp { victim, frozen, period, lasts } => {
                 count("freezes", limp(node(victim)?.pid, frozen, period, lasts)?)

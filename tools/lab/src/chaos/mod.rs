@@ -17,6 +17,7 @@ mod rated_load;
 mod report;
 mod scenario;
 mod script;
+mod table;
 mod tamper;
 mod watch;
 

@@ -38,6 +38,12 @@ pub enum Scenario {
     GatewayFreeze,
     /// One of four gateways has no clients and is frozen, while the others' clients cancel.
     GatewaySilent,
+    /// Every replica of the ID table is killed at once, and restarted.
+    TableCrash,
+    /// Every sync of the ID table's disks takes 300 ms.
+    SlowDisks,
+    /// The disk of the ID table's leader hangs.
+    HungDisk,
     /// Writes for a dead decode node reach the one that has taken its address.
     OldIncarnation,
     /// Clients hang up and resume, send duplicates, and stop reading.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use timing::Limited;
 pub use verdict::{Status, Verdict};
 
-use crate::record::{Connection, ErrorCode, Fate, Flaw, Outcome, Record};
+use crate::record::{Connection, ErrorCode, Flaw, Outcome, Record};
 use crate::void::Void;
 
 pub const CANCEL_LIMIT: Duration = Duration::from_millis(200);
@@ -78,7 +78,7 @@ pub struct Checker {
     pub skipped: u64,
     pub repeated: u64,
     pub second_texts: u64,
-    /// Truncated or malformed streams, refused retries, and duplicates that all gave way.
+    /// Truncated or malformed streams, and refused retries.
     pub bad_endings: u64,
     /// Retries and duplicates.
     pub further_connections: u64,
@@ -182,10 +182,6 @@ impl Checker {
                 }
                 _ => {}
             }
-        }
-        let superseded = |it: &Connection| it.outcome == Outcome::Error(ErrorCode::Superseded);
-        if record.fate() != Fate::Complete && record.connections.iter().all(superseded) {
-            self.bad_endings += 1;
         }
         self.disorders() > before
     }

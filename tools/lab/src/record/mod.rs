@@ -107,7 +107,6 @@ pub enum ErrorCode {
     ModelNotFound,
     Conflict,
     Expired,
-    Superseded,
     TooLarge,
     Busy,
     Cancelled,
@@ -170,8 +169,7 @@ impl Record {
     /// An ending that the client did not ask for and may not be given. Unlike in [`Self::fate`],
     /// no connection's success or refusal makes up for another's failure.
     pub fn failure(&self) -> Option<Outcome> {
-        let fate = self.fate();
-        if let Fate::Failed(outcome) = fate {
+        if let Fate::Failed(outcome) = self.fate() {
             return Some(outcome);
         }
         let is_resumed = |broken: &Connection| {
@@ -181,7 +179,6 @@ impl Record {
             Outcome::Open | Outcome::Finished(_) | Outcome::Closed => false,
             Outcome::Broken => !self.hung_up && !is_resumed(connection),
             Outcome::Error(ErrorCode::Busy) => connection.tokens > 0,
-            Outcome::Error(ErrorCode::Superseded) => fate == Fate::Busy,
             Outcome::Error(ErrorCode::Timeout) => self.conduct.timeout.is_none(),
             Outcome::Error(ErrorCode::Cancelled) => self.cancel.is_none(),
             Outcome::Error(_) | Outcome::Malformed => true,

@@ -67,7 +67,7 @@ impl Zones {
             }
             Ok(())
         })?;
-        let leader = fleet.nodes_of(Role::Ids)?.into_iter().find(is_leader);
+        let leader = fleet.nodes_of(Role::Ids)?.into_iter().find(Node::is_leader);
         let victim = leader.and_then(|it| number_of(&it.zone?)).unwrap_or(0);
         Ok((fleet, Self { network, victim }))
     }
@@ -99,7 +99,7 @@ impl Zones {
     /// Returns when the failure is over, and says whether the zone had the ID table's leader.
     pub fn fail(&self, fleet: &Fleet, failure: ZoneFailure, until: Instant) -> Result<bool> {
         let nodes = Vec::from_iter(fleet.nodes()?.into_iter().filter(|it| self.is_doomed(it)));
-        let had_leader = nodes.iter().any(|it| it.role == Role::Ids && is_leader(it));
+        let had_leader = nodes.iter().any(Node::is_leader);
         let pids = nodes.iter().flat_map(|it| [Some(it.pid), it.nic_pid]).flatten();
         // A NIC may have gone already, with its worker.
         let signal_all = |kind| pids.clone().for_each(|pid| _ = signal(pid, kind));
@@ -136,8 +136,4 @@ impl Zones {
 
 fn number_of(zone: &str) -> Option<u8> {
     zone.strip_prefix("zone-")?.parse().ok()
-}
-
-fn is_leader(replica: &Node) -> bool {
-    replica.metrics().is_ok_and(|it| it.get("baton_table_is_leader") > 0.0)
 }

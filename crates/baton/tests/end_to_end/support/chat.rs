@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use baton_model::{PAGE_TOKENS, Prompt, Reference};
+use baton_model::{PAGE_TOKENS, Prompt, Reference, SampledAnswer};
 use hyper::HeaderMap;
 use serde_json::{Value, json};
 
@@ -13,6 +13,8 @@ pub struct Chat {
     pub headers: HeaderMap,
     pub body: Value,
     model_seed: u64,
+    /// Its fleet runs with `--sampled`.
+    is_sampled: bool,
 }
 
 /// What a client has read of an answer.
@@ -46,10 +48,20 @@ impl Chat {
             "ignore_eos": true,
             "stream": true,
         });
-        let chat = Self { headers: HeaderMap::new(), body, model_seed: 0 };
+        let chat = Self { headers: HeaderMap::new(), body, model_seed: 0, is_sampled: false };
         let chat =
             chat.header("content-type", "application/json").header("accept", "text/event-stream");
         chat.header("x-request-id", &id)
+    }
+
+    /// The same, for a fleet that runs with `--sampled`.
+    pub fn sampled(prompt_pages: usize, answer_tokens: u32) -> Self {
+        Self { is_sampled: true, ..Self::new(prompt_pages, answer_tokens) }
+    }
+
+    /// It asks for what comes after the last event of `read`.
+    pub fn resuming(&self, read: &Answer) -> Self {
+        self.header("last-event-id", &read.event_ids.last().unwrap().0)
     }
 
     /// A short request, padded to a body of exactly so many bytes.
@@ -92,18 +104,23 @@ impl Chat {
 
     /// The model's answer.
     pub fn expected(&self) -> String {
+        assert!(!self.is_sampled, "a sampled answer cannot be foreseen");
+        String::from_utf8(self.reference().flat_map(|(word, _)| word.text()).collect()).unwrap()
+    }
+
+    fn reference(&self) -> Reference {
         let mut prompt = Prompt::default();
         prompt.role("user");
         prompt.text(self.body["messages"][0]["content"].as_str().unwrap());
         let max_tokens = self.body["max_tokens"].as_u64().unwrap() as u32;
-        let words = Reference::seeded(self.model_seed, &prompt.finish(), max_tokens, true);
-        String::from_utf8(words.flat_map(|(word, _)| word.text()).collect()).unwrap()
+        Reference::seeded(self.model_seed, &prompt.finish(), max_tokens, true)
     }
 
     #[track_caller]
     pub fn assert_answered(&self, answer: &Answer) {
         assert_eq!(answer.ending, "length");
-        assert_eq!(answer.text, self.expected());
+        assert_eq!(answer.text.matches(' ').count(), self.body["max_tokens"]);
+        self.assert_begins_with(&answer.text);
         let model = self.body["model"].as_str().filter(|it| !it.is_empty());
         assert_eq!(answer.model, model.unwrap_or(baton_model::NAME));
     }
@@ -112,7 +129,20 @@ impl Chat {
     #[track_caller]
     pub fn assert_cut_short(&self, answer: &Answer, code: &str) {
         assert_eq!(answer.ending, code);
-        assert!(self.expected().starts_with(&answer.text), "wrong tokens: {}", answer.text);
+        self.assert_begins_with(&answer.text);
+    }
+
+    /// The model's answer can begin with that text.
+    #[track_caller]
+    pub fn assert_begins_with(&self, text: &str) {
+        let is_right = if self.is_sampled {
+            let (mut answer, words) =
+                (SampledAnswer::new(self.reference()), text.split_inclusive(' '));
+            words.enumerate().all(|(position, word)| answer.accept(position, word.as_bytes()))
+        } else {
+            self.expected().starts_with(text)
+        };
+        assert!(is_right, "wrong tokens: {text}");
     }
 }
 
@@ -189,6 +219,15 @@ impl Reply {
         answer
     }
 
+    /// Adds the rest of a stream to what has been read of it. Its connection may break.
+    #[track_caller]
+    pub fn read_on(mut self, mut answer: Answer) -> Answer {
+        while let Ok(Some(event)) = self.try_paragraph() {
+            answer.add_event(&event);
+        }
+        answer
+    }
+
     /// Reads a stream until that many events have had an id.
     #[track_caller]
     pub fn read_events(&mut self, events: usize) -> Answer {
@@ -259,7 +298,7 @@ fn status_of(code: &str) -> u16 {
         "invalid_request" => 400,
         "invalid_api_key" => 401,
         "model_not_found" => 404,
-        "conflict" | "superseded" => 409,
+        "conflict" | "expired" => 409,
         "too_large" => 413,
         "busy" => 429,
         "cancelled" => 499,

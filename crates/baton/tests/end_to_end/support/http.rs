@@ -158,15 +158,25 @@ impl Reply {
     /// The text up to the next empty line, unless the body has ended.
     #[track_caller]
     pub fn paragraph(&mut self) -> Option<String> {
+        self.try_paragraph().expect("the connection broke")
+    }
+
+    /// The same. Fails if the connection breaks.
+    #[track_caller]
+    pub fn try_paragraph(&mut self) -> hyper::Result<Option<String>> {
         loop {
             if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
-                return Some(String::from_utf8(self.unread.drain(..end + 2).collect()).unwrap());
+                return Ok(Some(
+                    String::from_utf8(self.unread.drain(..end + 2).collect()).unwrap(),
+                ));
             }
             let Some(frame) = wait(self.body.frame()) else {
                 assert_eq!(self.unread, b"", "the body ended in the middle of an event");
-                return None;
+                return Ok(None);
             };
-            self.unread.extend(frame.expect("the connection broke").data_ref()?);
+            let frame = frame?;
+            let Some(bytes) = frame.data_ref() else { return Ok(None) };
+            self.unread.extend(bytes);
         }
     }
 }

@@ -94,6 +94,20 @@ impl Lone {
         self.wait_for_log("draining");
     }
 
+    pub fn freeze(&self) {
+        signal(self.pid, Signal::STOP).unwrap();
+    }
+
+    pub fn thaw(&self) {
+        signal(self.pid, Signal::CONT).unwrap();
+    }
+
+    /// Returns once it has gone.
+    pub fn kill(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+
     pub fn is_running(&mut self) -> bool {
         self.process.try_wait().unwrap().is_none()
     }
@@ -120,8 +134,7 @@ impl Drop for Lone {
             let log = fs::read_to_string(&self.log).unwrap_or_default();
             eprintln!("{} at {}, process {state:.30}\n{log}", self.name, self.admin);
         }
-        _ = self.process.kill();
-        _ = self.process.wait();
+        self.kill();
     }
 }
 

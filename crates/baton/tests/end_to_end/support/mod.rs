@@ -10,6 +10,7 @@ mod programs;
 mod relay;
 mod socket;
 pub mod stage;
+mod streams;
 mod table;
 
 use std::fs;
@@ -33,6 +34,7 @@ pub use self::lone::{Lone, SECRET, baton, peers_up};
 pub use self::programs::{Background, DEPLOY, installed, output, script, skip_for_want_of};
 pub use self::relay::Relay;
 pub use self::socket::{CHAT_HEAD, connect_and_send, read_until_closed};
+pub use self::streams::Streams;
 pub use self::table::Table;
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");

@@ -33,7 +33,17 @@ impl Stage {
 
     /// On a file, which lists the workers.
     pub fn with(table: Table) -> Self {
-        let workers = ["prefill --name prefill", "decode --name decode"].map(Lone::start).into();
+        Self::with_workers(table, "")
+    }
+
+    /// The same, with workers that sample.
+    pub fn sampled(table: Table) -> Self {
+        Self::with_workers(table, "--sampled")
+    }
+
+    fn with_workers(table: Table, flags: &str) -> Self {
+        let start = |role| Lone::start(&format!("{role} --name {role} {flags}"));
+        let workers = ["prefill", "decode"].map(start).into();
         let stage =
             Self { list: List::File { file: NamedTempFile::new().unwrap(), workers }, table };
         stage.list(&[]);
@@ -43,6 +53,11 @@ impl Stage {
     pub fn etcd(&self) -> &Etcd {
         let List::Etcd { etcd, .. } = &self.list else { panic!("the list is a file") };
         etcd
+    }
+
+    pub fn workers(&mut self) -> &mut [Lone; 2] {
+        let List::File { workers, .. } = &mut self.list else { panic!("the list is etcd") };
+        workers
     }
 
     pub fn list_flags(&self) -> String {
@@ -66,9 +81,9 @@ impl Stage {
     }
 
     /// A path to each replica, and the `--ids` that takes them.
-    pub fn relays_to_table(&self) -> ([Relay; 3], String) {
-        let relays = self.table.addresses.each_ref().map(|address| Relay::to(address));
-        let addresses = relays.each_ref().map(|relay| relay.address.to_string());
+    pub fn relays_to_table(&self) -> (Vec<Relay>, String) {
+        let relays = Vec::from_iter(self.table.addresses.iter().map(|address| Relay::to(address)));
+        let addresses = Vec::from_iter(relays.iter().map(|relay| relay.address.to_string()));
         (relays, format!("--ids {}", addresses.join(",")))
     }
 

@@ -16,12 +16,13 @@ use super::{
     Args, History,
     fault::{FaultKind, Stop, Victim},
     script::Script,
+    table::TableFault,
     watch::{Leftovers, Log, Sample},
 };
 use crate::{
     check::{Checker, Outage, Reclaim, Status, Verdict},
     fleet::{
-        LinkKind, Metrics,
+        LinkKind, Metrics, Role,
         metrics::{NIC_RESTARTS, SEAL_FAILURES},
     },
     record::{Cancel, Record},
@@ -131,6 +132,15 @@ impl<'a> Judge<'a> {
             };
             let faults = outages(self.history).filter(is_needed).map(|it| it.during);
             let faults = faults.chain(self.flipped(LinkKind::Table));
+            let faults =
+                faults.chain(self.history.injected.iter().filter_map(|it| match it.kind {
+                    // Another replica soon leads.
+                    FaultKind::Table(TableFault::HangLeadersDisk { .. }) => {
+                        Some(it.during.start..it.during.start)
+                    }
+                    FaultKind::Table(_) => Some(it.during.clone()),
+                    _ => None,
+                }));
             let zones = self.history.injected.iter().filter(|it| !it.zone.is_empty());
             let elections = zones.map(|it| it.during.start..it.during.start + zones::ELECTION);
             let mut causes = faults.map(|it| it.start..it.end + REUNION).chain(elections);
@@ -196,6 +206,7 @@ impl<'a> Judge<'a> {
                 FaultKind::Stop { victim: Victim::Nic(_), .. } => false,
                 FaultKind::Stop { victim, how: Stop::Kill, .. } => victim.node_name() == log.name,
                 FaultKind::Zone { .. } => injected.killed().contains(&log.name),
+                FaultKind::Table(TableFault::KillAll) => log.role == Role::Ids,
                 FaultKind::Drain(_) => injected.drained.as_ref() == Some(&log.name),
                 _ => false,
             });

@@ -5,6 +5,7 @@ mod degraded;
 mod random;
 mod short_of_cpu;
 mod shortages;
+mod table;
 mod zones;
 
 use std::{sync::Arc, time::Duration};
@@ -58,6 +59,9 @@ impl Scenario {
             Self::GatewayCrash => builder.stop_gateway(Stop::Kill),
             Self::GatewayFreeze => builder.stop_gateway(freeze),
             Self::GatewaySilent => builder.silent_gateway(),
+            Self::TableCrash => builder.crash_table(),
+            Self::SlowDisks => builder.slow_disks(),
+            Self::HungDisk => builder.hang_leaders_disk(),
             Self::OldIncarnation => builder.old_incarnation(),
             Self::RetryStorm => builder.retry_storm(),
             Self::Overload3x => {
