@@ -31,6 +31,7 @@ tests:
       - {series: 'baton_ids_refusing{instance="b"}', values: 0 1 0x2 1x8}
       - {series: 'baton_lease_left_seconds{instance="a"}', values: 540x12}
       - {series: 'baton_lease_left_seconds{instance="b"}', values: 540x4 510-30x8}
+      - {series: 'baton_table_shard{instance="ids-0"}', values: 0x12}
       - {series: 'baton_table_is_leader{instance="ids-0"}', values: 1 0x11}
       - {series: 'baton_table_is_leader{instance="ids-1"}', values: 0 0 1x10}
       - {series: 'baton_table_replicas_missing{instance="ids-1"}', values: 0 1 1 0x2 1x6}
@@ -43,9 +44,31 @@ tests:
           - {labels: '{alertname="BatonLeaseRunningOut", instance="b"}', value: 1}
           - {labels: '{alertname="BatonTableLacksReplica"}', value: 1}
 
-  # A majority is lost, and a new table forms.
+  # One of two shards loses its leader, and has a disk that is slow and nearly full.
+  - interval: 1m
+    input_series:
+      - {series: 'baton_table_shard{instance="ids-0"}', values: 0x8}
+      - {series: 'baton_table_shard{instance="ids-5"}', values: 1x8}
+      - {series: 'baton_table_is_leader{instance="ids-0"}', values: 1x8}
+      - {series: 'baton_table_is_leader{instance="ids-5"}', values: 1 1 0x6}
+      - {series: 'baton_table_sync_seconds{instance="ids-5"}', values: 0.001 0.001 0.3x6}
+      - {series: 'baton_table_memory_bytes{instance="ids-5"}', values: 4e9x8}
+      - {series: 'baton_table_memory_used_bytes{instance="ids-5"}', values: 1e9 1e9 3.9e9x6}
+      - {series: 'baton_table_disk_free_bytes{instance="ids-5"}', values: 5e9x8}
+    promql_expr_test:
+      - {eval_time: 1m, expr: ALERTS, exp_samples: []}
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BatonTableHasNoLeader"}', value: 1}
+          - {labels: '{alertname="BatonTableShortOfRoom"}', value: 1}
+          - {labels: '{alertname="BatonTableDiskLow"}', value: 1}
+          - {labels: '{alertname="BatonTableDiskSlow"}', value: 1}
+
+  # Three disks are lost, and an operator founds a new table.
   - interval: 30s
     input_series:
+      - {series: 'baton_table_shard{instance="ids-0"}', values: 0x8}
       - {series: 'baton_table_is_leader{instance="ids-0"}', values: 1 0x3 1x4}
       - {series: 'baton_table_confirms_no_cancel_seconds{instance="ids-0"}', values: 0x4 600-30x4}
     promql_expr_test:

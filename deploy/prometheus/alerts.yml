@@ -100,12 +100,12 @@ groups:
           description: It will end its streams and exit before the lease runs out. Restore its path to a majority of the replicas.
 
       - alert: BatonTableHasNoLeader
-        expr: sum(baton_table_is_leader) == 0
+        expr: sum(baton_table_is_leader) < count(count_values("shard", baton_table_shard))
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The ID table has no leader, so clients' own IDs are refused and cancels get 503.
-          description: Start a majority of its replicas, and check that they can reach each other.
+          summary: A shard of the ID table has no leader, so its streams wait, its IDs are refused and its cancels get 503.
+          description: "`baton status` says whether it needs its replicas, `baton ids init` or `baton ids trust`."
 
       - alert: BatonTableLacksReplica
         expr: max(baton_table_replicas_missing * baton_table_is_leader) > 0
@@ -122,6 +122,30 @@ groups:
         annotations:
           summary: The ID table is new, so cancels get 503 until a whole lease has passed.
           description: If `baton status` shows a lease for every gateway that runs, `baton ids confirm` ends that now.
+
+      - alert: BatonTableShortOfRoom
+        expr: max(baton_table_memory_used_bytes / baton_table_memory_bytes) > 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The ID table is nearly full, so answers are kept for less than --keep-answers.
+          description: Raise --memory on every replica, with disks four times as large.
+
+      - alert: BatonTableDiskLow
+        expr: baton_table_disk_free_bytes < 2 * baton_table_memory_used_bytes + 256 * 1024 * 1024
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has little room for its next snapshot."
+          description: New requests get `busy` once most of the disks are short. Give each four times --memory.
+
+      - alert: BatonTableDiskSlow
+        expr: baton_table_sync_seconds > 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A sync takes over 50 ms at {{ $labels.instance }}."
+          description: Every token waits for a majority of the disks. Replace this one before another slows down.
 
       - alert: BatonCancelsUnconfirmed
         expr: increase(baton_cancels_unconfirmed_total[2m]) > 0

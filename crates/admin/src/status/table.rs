@@ -30,8 +30,8 @@ pub struct TableStatus {
     pub lease_ms: u64,
     pub records: u64,
     /// The room that IDs and answers take, and how much there is.
-    pub used_bytes: u64,
-    pub room_bytes: u64,
+    pub memory_used_bytes: u64,
+    pub memory_bytes: u64,
     pub leases: Vec<Lease>,
 }
 
@@ -138,7 +138,7 @@ impl TableStatus {
             if *shards > 1 { format!(", shard {shard} of {shards}") } else { String::new() };
         let leader = self.leader.map_or("no leader".into(), |it| format!("led by replica {it}"));
         let (leases, [used, room]) =
-            (self.leases.len(), [self.used_bytes, self.room_bytes].map(|it| it >> 20));
+            (self.leases.len(), [self.memory_used_bytes, self.memory_bytes].map(|it| it >> 20));
         format!(
             "ID table {id}{shard}: {replicas} replicas, {leader}, {records} IDs in {used} of {room} MiB, \
              {leases} gateways' leases"

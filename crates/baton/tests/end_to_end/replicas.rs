@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_lab::fleet::{Signal, signal};
 
-use crate::support::stage::{Stage, wait_for_trouble, wait_until_whole};
+use crate::support::stage::{Stage, wait_until_whole};
 use crate::support::{
     Chat, ENDLESS, Gateway, Lone, Relay, Table, baton, complaint, output, own_loopback, wait_for,
     wait_until,
@@ -99,25 +99,10 @@ fn whole(table: &Table) -> (String, usize) {
     })
 }
 
-fn kill(replica: &mut Lone) {
-    signal(replica.pid, Signal::KILL).unwrap();
-    wait_until("it to die", || !replica.is_running());
-}
-
-/// Confirms a new table, once both gateways have restored what they know to it.
-fn confirm(table: &Table) {
-    let has_restored = |lease: &&serde_json::Value| lease["has_restored"] == true;
-    wait_until("both gateways to restore", || {
-        let status = table.replicas[0].status().unwrap();
-        status["table"]["leases"].as_array().unwrap().iter().filter(has_restored).count() == 2
-    });
-    output(&mut table.command("ids confirm --none-lost"));
-}
-
 #[test]
 fn a_gateway_whose_list_has_another_order_outlives_a_minoritys_loss() {
     let (mut stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
-    let [first, second, third] = &stage.table.addresses;
+    let [first, second, third] = stage.table.addresses.as_array().unwrap();
     let gateway = stage.start_with("a", &format!("--ids {third},{second},{first}"));
     wait_until("a confirmed cancel", || gateway.api().cancel(&chat) == 200);
     drop(stage.table.replicas.remove(1));
@@ -131,7 +116,7 @@ fn the_fleet_goes_on_without_a_killed_leader_whose_successor_then_votes() {
         let (id, _) = whole(table);
         for _ in 0..3 {
             let (_, leader) = whole(table);
-            kill(&mut table.replicas[leader]);
+            table.kill(&[leader]);
             assert_goes_on();
             table.replicas[leader] = table.replica(leader);
         }
@@ -155,28 +140,21 @@ fn the_fleet_goes_on_without_a_frozen_leader_which_then_follows() {
 }
 
 #[test]
-fn a_new_table_follows_the_loss_of_every_replica_and_no_cancel_is_forgotten() {
+fn the_table_outlives_every_replica_and_no_cancel_is_forgotten() {
     under_load(|table, assert_goes_on| {
-        let (old, _) = whole(table);
+        let (id, _) = whole(table);
         table.start_replicas();
-        assert_ne!(whole(table).0, old);
-        confirm(table);
+        assert_eq!(whole(table).0, id);
         assert_goes_on();
     });
 }
 
 #[test]
-fn the_survivor_of_a_lost_majority_joins_the_new_table_with_nobody_to_restart_it() {
+fn the_survivor_of_a_killed_majority_goes_on_with_it_once_it_is_back() {
     under_load(|table, assert_goes_on| {
-        let (old, survivor) = whole(table);
-        let lost = [1, 2].map(|it| (survivor + it) % 3);
-        lost.iter().for_each(|&ordinal| kill(&mut table.replicas[ordinal]));
-        lost.iter().for_each(|&ordinal| table.replicas[ordinal] = table.replica(ordinal));
-        assert_ne!(whole(table).0, old);
-        assert!(
-            table.replicas[survivor].metrics().unwrap().get("baton_tables_given_up_total") > 0.0
-        );
-        confirm(table);
+        let (id, survivor) = whole(table);
+        table.restart(&[1, 2].map(|it| (survivor + it) % 3), |_| {});
+        assert_eq!(whole(table).0, id);
         assert_goes_on();
     });
 }
@@ -198,10 +176,10 @@ fn a_replica_may_come_back_at_another_ip() {
     let addresses = [(); 4].map(|()| format!("{}:7400", own_loopback()));
     let names = [0, 1, 2].map(|ordinal| Relay::to(&addresses[ordinal]));
     let ids = names.each_ref().map(|name| name.address.to_string()).join(",");
-    let start = |ordinal, listen: &str| {
-        Lone::start(&format!("ids --ordinal {ordinal} --ids {ids} --listen {listen}"))
-    };
+    let disks = Table::unfounded(0, "");
+    let start = |ordinal, listen| disks.replica_with(ordinal, &format!("--ids {ids} --listen {listen}"));
     let replicas = [0, 1, 2].map(|ordinal| start(ordinal, &addresses[ordinal]));
+    output(&mut baton(&format!("ids init --ids {ids}")));
     output(&mut baton(&format!("ids confirm --none-lost --ids {ids}")));
     wait_until_whole(&replicas.each_ref());
     let table = |replica: &Lone| replica.status().unwrap()["table"]["id"].clone();
@@ -209,159 +187,134 @@ fn a_replica_may_come_back_at_another_ip() {
 
     signal(replicas[0].pid, Signal::STOP).unwrap();
     names[0].turn_to(&addresses[3]);
-    let moved = start(0, &addresses[3]);
+    let new_machine = Table::unfounded(0, "");
+    let moved = new_machine.replica_with(0, &format!("--ids {ids} --listen {}", addresses[3]));
     wait_until_whole(&[&moved, &replicas[1], &replicas[2]]);
     assert_eq!(table(&moved), id);
 }
 
 #[test]
 fn a_replica_with_anothers_ordinal_is_refused_and_founds_no_second_table() {
-    let mut table = Table::start("");
-    kill(&mut table.replicas[2]);
-    let (ids, listen) = (table.flag(), &table.addresses[2]);
-    let stray = Lone::start(&format!("ids --ordinal 1 {ids} --listen {listen}"));
+    let (mut table, new_machine) = (Table::start(""), Table::unfounded(0, ""));
+    table.kill(&[2]);
+    let place = format!("{} --listen {}", table.flag(), table.addresses[2]);
+    let stray = new_machine.replica_with(1, &place);
     table.replicas[0].wait_for_log("each replica its own --ordinal");
-    stray.assert_unready("it has no table");
+    assert_no_vote(&[&stray]);
+}
+
+#[track_caller]
+fn assert_no_vote(replicas: &[&Lone]) {
+    thread::sleep(Duration::from_secs(1));
+    replicas.iter().for_each(|it| assert_eq!(it.status().unwrap()["ready"], false));
 }
 
 /// A table of three replicas, and two more addresses.
 struct Move {
-    addresses: [String; 5],
-    replicas: Vec<Lone>,
+    table: Table,
+    addresses: Vec<String>,
+    new_machines: Table,
 }
 
 impl Move {
     fn begin() -> Self {
-        let addresses = [(); 5].map(|()| format!("{}:7400", own_loopback()));
-        let mut it = Self { addresses, replicas: Vec::new() };
-        it.replicas = (0..3).map(|ordinal| it.start(&[0, 1, 2], ordinal)).collect();
-        it.wait_until_ready();
-        it
+        let (table, added) = (Table::start(""), [(); 2].map(|()| format!("{}:7400", own_loopback())));
+        let addresses = [&table.addresses[..], &added].concat();
+        Self { table, addresses, new_machines: Table::unfounded(0, "") }
     }
 
-    fn start(&self, list: &[usize], ordinal: usize) -> Lone {
-        let ids = Vec::from_iter(list.iter().map(|&it| &*self.addresses[it])).join(",");
-        Lone::start(&format!(
-            "ids --ordinal {ordinal} --ids {ids} --listen {}",
-            self.addresses[list[ordinal]]
-        ))
+    fn ids(&self, list: &[usize]) -> String {
+        format!("--ids {}", Vec::from_iter(list.iter().map(|&it| &*self.addresses[it])).join(","))
     }
 
-    fn restart(&mut self, list: &[usize], ordinal: usize) {
-        kill(&mut self.replicas[ordinal]);
-        self.replicas[ordinal] = self.start(list, ordinal);
+    fn place(&self, list: &[usize], ordinal: usize) -> String {
+        format!("{} --listen {}", self.ids(list), self.addresses[list[ordinal]])
     }
 
-    #[track_caller]
-    fn wait_until_ready(&self) {
-        wait_until("every replica to vote", || self.replicas.iter().all(is_ready));
+    /// With an empty disk.
+    fn add(&self, list: &[usize], ordinal: usize) -> Lone {
+        self.new_machines.replica_with(ordinal, &self.place(list, ordinal))
     }
-}
 
-fn is_ready(replica: &Lone) -> bool {
-    replica.status().unwrap()["ready"] == true
-}
-
-#[track_caller]
-fn assert_no_table_is_founded(replicas: &[&Lone]) {
-    thread::sleep(Duration::from_secs(1));
-    replicas.iter().for_each(|it| assert!(it.status().unwrap()["table"].is_null()));
+    /// What a replica says when it is started again with that list, and its own disk.
+    fn refusal(&mut self, list: &[usize], ordinal: usize) -> String {
+        self.table.kill(&[ordinal]);
+        complaint(&mut baton(&self.table.replica_arguments(ordinal, &self.place(list, ordinal))))
+    }
 }
 
 const FIVE: &[usize] = &[0, 1, 2, 3, 4];
 
 #[test]
-fn replicas_with_a_longer_list_found_no_table_until_the_last_has_it() {
+fn a_replica_refuses_a_longer_or_a_shorter_list_and_keeps_its_disk() {
     let mut fleet = Move::begin();
-    let added = [3, 4].map(|ordinal| fleet.start(FIVE, ordinal));
-    fleet.restart(FIVE, 0);
-    assert_no_table_is_founded(&[&fleet.replicas[0], &added[0], &added[1]]);
-    fleet.replicas[0].assert_unready("a list of another length");
-    (1..3).for_each(|ordinal| fleet.restart(FIVE, ordinal));
-    fleet.replicas.extend(added);
-    fleet.wait_until_ready();
-}
-
-#[test]
-fn a_table_that_was_founded_while_another_lists_was_silent_stops_once_that_answers() {
-    let mut fleet = Move::begin();
-    fleet.replicas[1..].iter().for_each(|it| signal(it.pid, Signal::STOP).unwrap());
-    fleet.restart(FIVE, 0);
-    let added = [3, 4].map(|ordinal| fleet.start(FIVE, ordinal));
-    wait_until("a second table", || added.iter().all(is_ready));
-    fleet.replicas[1..].iter().for_each(|it| signal(it.pid, Signal::CONT).unwrap());
-    for replica in added.iter().chain(&fleet.replicas[..1]) {
-        wait_until("it to notice", || !is_ready(replica));
-        replica.assert_unready("a list of another length");
-        wait_until("it to have no leader", || {
-            replica.status().unwrap()["table"]["leader"].is_null()
-        });
+    let id = whole(&fleet.table).0;
+    let added = [3, 4].map(|ordinal| fleet.add(FIVE, ordinal));
+    for list in [FIVE, &[0]] {
+        let said = fleet.refusal(list, 0);
+        assert!(said.contains("the flags that its table was founded with"), "{said}");
     }
+    assert_no_vote(&added.each_ref());
+    fleet.table.start_replicas();
+    assert_eq!(whole(&fleet.table).0, id);
 }
 
 #[test]
-fn replicas_at_new_addresses_found_no_table_beside_the_old_ones() {
+fn no_table_is_founded_with_a_longer_list_while_another_lists_is_silent() {
+    let mut fleet = Move::begin();
+    fleet.table.replicas[1..].iter().for_each(Lone::freeze);
+    fleet.table.kill(&[0]);
+    let added = [0, 3, 4].map(|ordinal| fleet.add(FIVE, ordinal));
+    let said = complaint(&mut baton(&format!("ids init {}", fleet.ids(FIVE))));
+    assert!(said.contains("a new table needs every replica"), "{said}");
+    fleet.table.replicas[1..].iter().for_each(Lone::thaw);
+    assert_no_vote(&added.each_ref());
+}
+
+#[test]
+fn empty_replicas_at_new_addresses_form_no_majority_beside_the_old_ones() {
     let (mut fleet, list) = (Move::begin(), [0, 3, 4]);
-    let added = [1, 2].map(|ordinal| fleet.start(&list, ordinal));
-    assert_no_table_is_founded(&added.each_ref());
-    added.iter().for_each(|it| it.assert_unready("another address in this place"));
-    fleet.restart(&list, 0);
-    assert_no_table_is_founded(&[&fleet.replicas[0], &added[0], &added[1]]);
+    let added = [1, 2].map(|ordinal| fleet.add(&list, ordinal));
+    assert_no_vote(&added.each_ref());
+    fleet.table.kill(&[0]);
+    let moved = fleet.table.replica_with(0, &fleet.place(&list, 0));
+    assert_no_vote(&added.each_ref());
+    assert_eq!(moved.status().unwrap()["table"]["is_leader"], false);
 }
 
 #[test]
-fn a_replica_with_a_shorter_list_founds_no_table_beside_those_that_it_has_dropped() {
+fn a_table_goes_on_beside_a_replica_that_answers_and_cannot_call_back() {
     let mut fleet = Move::begin();
-    fleet.restart(&[0], 0);
-    wait_until("a complaint", || {
-        let status = fleet.replicas[0].status().unwrap();
-        assert!(status["table"].is_null(), "a second table");
-        status.to_string().contains("a list of another length")
-    });
-    fleet.replicas.truncate(1);
-    fleet.wait_until_ready();
+    fleet.table.replicas.clear();
+    let _with_stale_names = fleet.table.replica_with(2, &fleet.place(&[3, 4, 2], 2));
+    fleet.table.replicas = (0..2).map(|ordinal| fleet.table.replica(ordinal)).collect();
+    fleet.table.wait_until_all_vote();
 }
 
 #[test]
-fn a_table_forms_beside_a_replica_that_answers_and_cannot_call_back() {
-    let mut fleet = Move::begin();
-    fleet.replicas.clear();
-    let _with_stale_names = fleet.start(&[3, 4, 2], 2);
-    fleet.replicas = (0..2).map(|ordinal| fleet.start(&[0, 1, 2], ordinal)).collect();
-    fleet.wait_until_ready();
-}
-
-#[test]
-fn gateways_with_two_tables_serve_no_id_and_confirm_no_cancel() {
-    let (stage, other) = (Stage::on_a_file(), Table::start(""));
-    let (a, b) = (stage.start("a"), stage.start_with("b", &other.flag()));
-    stage.list(&[("a", &a), ("b", &b)]);
-    for gateway in [&a, &b] {
-        wait_for_trouble(&[gateway], "two ID tables");
-        let chat = Chat::new(1, 1);
-        assert_eq!(gateway.api().ask(&chat).ending, "unavailable");
-        assert_eq!(gateway.api().cancel(&chat), 503);
-    }
-}
-
-#[test]
-fn a_running_gateway_restores_its_ids_to_replicas_with_a_longer_list() {
+fn a_table_moves_to_other_addresses_with_its_disks() {
     let (mut stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
     let before = stage.start("a");
     wait_until("a confirmed cancel", || before.api().cancel(&chat) == 200);
-    stage.table.replicas.clear();
-    let added = [(); 2].map(|()| format!("{}:7400", own_loopback()));
-    let addresses = [&stage.table.addresses[..], &added].concat();
-    let ids = format!("--ids {}", addresses.join(","));
-    let start =
-        |(ordinal, it)| Lone::start(&format!("ids --ordinal {ordinal} {ids} --listen {it}"));
-    stage.table.replicas = addresses.iter().enumerate().map(start).collect();
-    wait_until("it to restore", || stage.table.status().leases.iter().any(|it| it.has_restored));
-    output(&mut baton(&format!("ids confirm --none-lost {ids}")));
     drop(before);
-    let after = stage.start_with("b", &ids);
-    let retry = || Some(after.api().send(&chat).reply().status).filter(|&status| status != 503);
-    assert_eq!(wait_for("an answer to a retry", retry), 499);
+    stage.table.addresses.fill_with(|| format!("{}:7400", own_loopback()));
+    stage.table.start_replicas();
+    assert_eq!(stage.start("a").ready_api().ask(&chat).ending, "cancelled");
+}
+
+/// Only `baton ids init` makes a second table, and only an operator's word lets it serve IDs at once.
+#[test]
+fn a_cancel_holds_though_its_only_gateway_moves_to_another_table() {
+    for other in [Table::unfounded(3, ""), Table::unconfirmed("")] {
+        let (stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
+        let before = stage.start("a");
+        wait_until("a confirmed cancel", || before.api().cancel(&chat) == 200);
+        drop(before);
+        let after = stage.start_with("a", &other.flag());
+        thread::sleep(Duration::from_secs(2));
+        assert_eq!(after.api().ask(&chat).ending, "unavailable", "a cancelled ID was served");
+        assert_eq!(after.api().cancel(&chat), 503);
+    }
 }
 
 #[test]
@@ -373,6 +326,8 @@ fn bad_flags_are_named() {
         ("--ids a:1,b,c:1 --ordinal 0", "`b`: must be HOST:PORT"),
         ("--ids a:1,b:1,a:1 --ordinal 0", "a:1 is there twice"),
         ("--ids a:1 --ordinal 0 --lease 1s", "from 5s to 24h"),
+        ("--ids a:1 --ordinal 0", "it needs --data-dir"),
+        ("--ids a:1,b:1,c:1 --ordinal 0 --shards 2", "into equal groups"),
         ("confirm", "it needs --ids"),
     ] {
         let said = complaint(&mut baton(&format!("ids {flags}")));
@@ -394,21 +349,4 @@ fn confirm_takes_its_settings_from_the_environment_but_never_the_operators_word(
     output(&mut confirm(""));
     wait_until("cancels", || table.status().confirms_no_cancel_for_ms == 0);
     assert!(table.status().refuses_ids_for_ms > 0);
-}
-
-mod known_issues {
-    use super::{Chat, Stage, Table, wait_until, wait_until_whole};
-
-    #[test]
-    #[should_panic(expected = "a cancelled ID was served")]
-    fn a_cancel_holds_though_its_only_gateway_moves_to_another_table() {
-        let (stage, other, chat) = (Stage::on_a_file(), Table::start(""), Chat::new(1, 1));
-        let before = stage.start("a");
-        wait_until("a confirmed cancel", || before.api().cancel(&chat) == 200);
-        drop(before);
-        let after = stage.start_with("a", &other.flag());
-        wait_until_whole(&[&after]);
-        let ask = || Some(after.api().ask(&chat).ending).filter(|it| it != "unavailable");
-        assert_eq!(super::wait_for("an answer", ask), "cancelled", "a cancelled ID was served");
-    }
 }

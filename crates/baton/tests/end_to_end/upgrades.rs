@@ -1,17 +1,20 @@
-//! A rolling upgrade under load, to a build with new fields and new messages, and the rollback.
+//! Upgrades under load: a rolling one, to a build with new fields and new messages, and its rollback;
+//! and the one from the last release, which takes a second fleet.
 
 use std::net::Ipv4Addr;
 use std::process::Command;
-use std::sync::RwLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, RwLock};
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use rand::seq::IndexedRandom;
+use tempfile::TempDir;
 
 use crate::support::stage::wait_until_whole;
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Gateway, Lone, SECRET, baton, output, own_loopback, wait_until,
+    BATON, Chat, ENDLESS, Etcd, Gateway, Lone, SECRET, complaint, output, own_loopback, wait_until,
 };
 
 const ROLES: [&str; 10] =
@@ -24,6 +27,8 @@ struct Fleet {
     etcd: Etcd,
     hosts: [Ipv4Addr; ROLES.len()],
     nodes: Vec<Lone>,
+    /// None for a release whose replicas have no disk.
+    disks: Option<TempDir>,
 }
 
 /// What the clients share with the operator.
@@ -31,18 +36,25 @@ struct Fleet {
 struct Traffic {
     /// The gateways that a balancer would use.
     gateways: RwLock<Vec<Gateway>>,
+    /// The balancer sends no request on that brings an ID.
+    holds_ids: AtomicBool,
     answers: AtomicUsize,
+    /// The IDs whose cancels have had a 200, and when.
+    cancelled: Mutex<Vec<(Chat, Instant)>>,
     is_over: AtomicBool,
 }
 
 impl Fleet {
-    fn start() -> Self {
+    fn start(program: &str, disks: Option<TempDir>) -> Self {
         let ([etcd], hosts) = (Etcd::cluster(), ROLES.map(|_| own_loopback()));
-        let mut fleet = Self { etcd, hosts, nodes: Vec::new() };
-        fleet.nodes = (0..ROLES.len()).map(|index| fleet.start_node(BATON, index)).collect();
-        output(&mut baton(&format!("ids confirm --none-lost --ids {}", fleet.ids())));
-        fleet.wait_until_whole();
+        let mut fleet = Self { etcd, hosts, nodes: Vec::new(), disks };
+        fleet.nodes = (0..ROLES.len()).map(|index| fleet.start_node(program, index)).collect();
         fleet
+    }
+
+    /// Runs `baton ids` with those words.
+    fn order(&self, program: &str, words: &str) {
+        output(&mut command(program, &format!("ids {words} --ids {}", self.ids())));
     }
 
     fn ids(&self) -> String {
@@ -52,13 +64,16 @@ impl Fleet {
     fn start_node(&self, program: &str, index: usize) -> Lone {
         let (role, host, ids) = (ROLES[index], self.hosts[index], self.ids());
         let own_flags = match role {
-            "ids" => format!("--ids {ids} --ordinal {index}"),
+            "ids" => {
+                let disk = |it: &TempDir| format!("--data-dir {0}/{index} --run-dir {0}", it.path().display());
+                format!("--ids {ids} --ordinal {index} {}", self.disks.as_ref().map(disk).unwrap_or_default())
+            }
             "gateway" => format!("--ids {ids} --drain-delay 1s"),
             _ => String::new(),
         };
         let etcd = self.etcd.flags();
         let flags = format!("{role} --name {role}-{index} --listen {host}:7000 {etcd} {own_flags}");
-        Lone::run(Command::new(program).args(flags.split_whitespace()).env("BATON_SECRET", SECRET))
+        Lone::run(&mut command(program, &flags))
     }
 
     fn wait_until_whole(&self) {
@@ -81,11 +96,16 @@ impl Fleet {
             self.nodes[index] = self.start_node(program, index);
             self.wait_until_whole();
             *traffic.gateways.write().unwrap() = self.gateways_but(None);
-            let wanted = traffic.answers.load(Relaxed) + CLIENTS;
-            wait_until("answers from this mix", || traffic.answers.load(Relaxed) >= wanted);
+            traffic.wait_for_answers();
         }
         skipped
     }
+}
+
+fn command(program: &str, arguments: &str) -> Command {
+    let mut command = Command::new(program);
+    command.args(arguments.split_whitespace()).env("BATON_SECRET", SECRET);
+    command
 }
 
 impl Traffic {
@@ -112,6 +132,55 @@ impl Traffic {
     }
 }
 
+/// Clients of a fleet that is being replaced.
+impl Traffic {
+    fn ask_without_ids(&self) {
+        while !self.is_over.load(Relaxed) {
+            let chat = Chat::new(rand::random_range(1..40), 30).without("x-request-id");
+            self.gateway().assert_answers(&chat);
+            self.answers.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// None while the balancer holds requests that bring an ID.
+    fn gateway_for_ids(&self) -> Option<Gateway> {
+        let gateway = self.gateway();
+        let is_held = self.holds_ids.load(Relaxed);
+        thread::sleep(Duration::from_millis(if is_held { 50 } else { 0 }));
+        (!is_held).then_some(gateway)
+    }
+
+    /// A cancel may get 503. After a 200 its stream has ended, and its ID is refused for a minute.
+    fn cancel_and_retry(&self) {
+        while !self.is_over.load(Relaxed) {
+            let (Some(gateway), chat) = (self.gateway_for_ids(), Chat::new(2, ENDLESS)) else {
+                continue;
+            };
+            let stream = gateway.open(&chat);
+            if self.gateway().cancel(&chat) == 200 {
+                chat.assert_cut_short(&stream.answer(), "cancelled");
+                self.cancelled.lock().unwrap().push((chat, Instant::now()));
+            }
+            let is_recent = |(_, at): &(Chat, Instant)| at.elapsed() < Duration::from_secs(59);
+            let oldest = self.cancelled.lock().unwrap().iter().find(|it| is_recent(it)).cloned();
+            if let Some((gateway, (chat, _))) = self.gateway_for_ids().zip(oldest) {
+                assert_eq!(gateway.send(&chat).reply().status, 499, "a cancelled ID was served");
+            }
+        }
+    }
+
+    fn wait_for_answers(&self) {
+        let wanted = self.answers.load(Relaxed) + CLIENTS;
+        wait_until("more answers", || self.answers.load(Relaxed) >= wanted);
+    }
+
+    fn wait_for_cancels(&self) {
+        let count = || self.cancelled.lock().unwrap().len();
+        let wanted = count() + CLIENTS;
+        wait_until("more confirmed cancels", || count() >= wanted);
+    }
+}
+
 /// Stops the clients, also if the operator panics.
 struct Ending<'a>(&'a Traffic);
 
@@ -125,7 +194,10 @@ impl Drop for Ending<'_> {
 #[ignore = "it needs the build that `cargo xtask test-upgrade` makes"]
 fn no_request_fails_while_a_fleet_is_upgraded_and_rolled_back() {
     let next = env::var("NEXT_RELEASE").unwrap();
-    let (mut fleet, traffic) = (Fleet::start(), Traffic::default());
+    let (mut fleet, traffic) = (Fleet::start(BATON, TempDir::new().ok()), Traffic::default());
+    fleet.order(BATON, "init");
+    fleet.order(BATON, "confirm --none-lost");
+    fleet.wait_until_whole();
     *traffic.gateways.write().unwrap() = fleet.gateways_but(None);
     thread::scope(|scope| {
         let _ending = Ending(&traffic);
@@ -137,4 +209,62 @@ fn no_request_fails_while_a_fleet_is_upgraded_and_rolled_back() {
         assert!(skipped > 0.0, "the old nodes were sent no new message");
         fleet.roll(BATON, order, &traffic);
     });
+}
+
+/// The steps are those of `CHANGELOG.md`.
+#[test]
+#[ignore = "it needs the build that `cargo xtask test-second-fleet` makes"]
+fn a_second_fleet_takes_over_from_the_last_release_with_no_wrong_answer_or_false_cancel() {
+    let last = env::var("LAST_RELEASE").unwrap();
+    let (mut old, traffic) = (Fleet::start(&last, None), Traffic::default());
+    old.order(&last, "confirm --none-lost");
+    old.wait_until_whole();
+    *traffic.gateways.write().unwrap() = old.gateways_but(None);
+    let new = Fleet::start(BATON, TempDir::new().ok());
+    thread::scope(|scope| {
+        let _ending = Ending(&traffic);
+        (0..CLIENTS).for_each(|_| _ = scope.spawn(|| traffic.ask_without_ids()));
+        scope.spawn(|| traffic.cancel_and_retry());
+        traffic.wait_for_cancels();
+        new.order(BATON, "init");
+        new.nodes[8..].iter().for_each(|gateway| _ = gateway.ready_api());
+
+        let lasting = Chat::new(2, 200);
+        let stream = traffic.gateway().open(&lasting);
+        traffic.holds_ids.store(true, Relaxed);
+        *traffic.gateways.write().unwrap() = new.gateways_but(None);
+        old.nodes[8..].iter().for_each(Lone::drain);
+        assert_eq!(traffic.gateway().cancel(&lasting), 503);
+        lasting.assert_answered(&stream.answer());
+        old.nodes[8..].iter_mut().for_each(Lone::wait_for_exit);
+        old.nodes.clear();
+        traffic.wait_for_answers();
+
+        thread::sleep(Duration::from_secs(61));
+        new.order(BATON, "confirm --none-lost");
+        new.wait_until_whole();
+        traffic.holds_ids.store(false, Relaxed);
+        traffic.wait_for_cancels();
+        traffic.wait_for_answers();
+    });
+}
+
+#[test]
+#[ignore = "it needs the build that `cargo xtask test-second-fleet` makes"]
+fn a_second_fleet_refuses_nodes_of_the_last_release_and_both_say_why() {
+    let last = env::var("LAST_RELEASE").unwrap();
+    let new = Fleet::start(BATON, TempDir::new().ok());
+    new.order(BATON, "init");
+    let (ids, etcd, advice) = (new.ids(), new.etcd.flags(), "see CHANGELOG.md for that upgrade");
+    let start = |role| {
+        let flags = format!("{role} --name old --listen {}:7000 {etcd}", own_loopback());
+        Lone::run(command(&last, &flags).env("BATON_IDS", &ids))
+    };
+    for old in ["gateway", "decode"].map(start) {
+        old.wait_for_log(advice);
+        assert_eq!(old.status().unwrap()["ready"], false);
+    }
+    new.nodes[8].wait_for_log("the peer speaks wire version 11");
+    let said = complaint(&mut command(&last, &format!("ids confirm --ids {ids}")));
+    assert!(said.contains(advice), "{said}");
 }
