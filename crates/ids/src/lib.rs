@@ -1,5 +1,5 @@
-//! The ID table: which gateways hold each request ID, which of them owns its answer, and whether it
-//! has been cancelled.
+//! The ID table: which gateways hold each request ID, the tokens of its answer, and whether it has been
+//! cancelled. A token is delivered only once the table has it, and whoever commits the next owns the answer.
 //!
 //! ```text
 //!  gateway                                 replica
@@ -15,8 +15,6 @@
 mod client;
 pub mod disk;
 mod forecasts;
-mod grace;
-mod numbers;
 pub mod replica;
 mod service;
 pub mod shell;
@@ -26,16 +24,15 @@ pub mod testing;
 use std::time::Duration;
 
 pub use client::{
-    Action, CancelId, Client, Error, Event, Hints, LeaseLoss, LookupId, Maker, Stream, Swap,
+    Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Opening, RunId,
 };
 pub use forecasts::Forecasts;
-pub use grace::Grace;
 pub use service::{Output, Service};
 pub use table::{
-    CHUNK_RECORDS_MAX, Chunk, Cursor, Entry, Gap, Limits, Settings, Table, UnknownRules,
+    Chunk, Cursor, Entry, RuleMistake, Settings, Table, UnknownRules,
 };
 
-/// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
+/// For how long an ID is known at least: a minute, and a little for the reply to reach the client.
 pub const MEMORY: Duration = Duration::from_secs(61);
 
 /// The most that another node's clock may have counted in that time.
@@ -45,3 +42,6 @@ fn allowing_for_drift(time: Duration) -> Duration {
 
 /// How many commands a gateway may have sent whose outcomes it has not acknowledged.
 const WINDOW: usize = 8192;
+
+/// A replica answers at most so many reads in one call.
+const READS_PER_CALL_MAX: usize = 1024;

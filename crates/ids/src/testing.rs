@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::CallerId;
-use baton_protocol::table::{Call, Leader, Order, Outcome, Proposal, Reply, Standing, TableId};
+use baton_protocol::table::{Call, Leader, Order, Outcome, Proposal, Reply, Shard, Standing, TableId};
 
 use crate::{Action, Client, Output, Service, Settings, Table};
 
@@ -18,7 +18,7 @@ impl Group {
     /// A table that is new, and so has both restrictions.
     pub fn new(now: Duration, table: TableId, settings: Settings) -> Self {
         let mut service = Service::new(settings);
-        service.set_standing(now, Some(Standing { table, term: 1, leader: Leader::Me }));
+        service.set_standing(now, Some(Standing { table, term: 1, leader: Leader::Me, shard: Shard::ONLY }));
         Self { service, table: Table::new(table) }
     }
 
@@ -49,7 +49,7 @@ impl Group {
         while let Some(at) = self.service.wake_at()
             && let Some(entry) = self.service.propose(at.min(now))
         {
-            self.service.apply(now, &mut self.table, entry).expect("it wrote the entry itself");
+            self.service.apply(&mut self.table, entry).expect("it wrote the entry itself");
         }
     }
 
@@ -85,6 +85,11 @@ impl Group {
                 }
             }
         }
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn plant(&mut self, mistake: crate::RuleMistake) {
+        self.service.plant(mistake);
     }
 
     pub fn table(&self) -> &Table {

@@ -42,15 +42,11 @@ impl Answers {
         Some(ended.id)
     }
 
-    pub(super) fn awaited(&self) -> impl Iterator<Item = (u64, Id)> {
-        self.unwritten.iter().filter(|(_, it)| it.is_awaited).map(|(&number, it)| (number, it.id))
-    }
-
     pub(super) fn has_reports(&self) -> bool {
         !self.to_report.is_empty()
     }
 
-    pub(super) fn take_reports(&mut self) -> Option<Vec<u64>> {
-        self.has_reports().then(|| mem::take(&mut self.to_report))
+    pub(super) fn take_reports(&mut self) -> Vec<u64> {
+        mem::take(&mut self.to_report)
     }
 }

@@ -4,20 +4,18 @@ use std::time::Duration;
 
 use baton_protocol::table::{Command, Id, Outcome};
 
-use super::hold::Grant;
 use super::output::{Error, Event};
+use super::shard::{Purpose, ShardClient};
 use super::turns::Lane;
 use super::waits::{Question, Wait, WaitId};
-use super::{Client, Purpose};
 use crate::MEMORY;
 
-impl Client {
+impl ShardClient {
     /// Asks at once if there is room, and otherwise in the tenant's turn.
     pub(super) fn ask(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
         let (lane, Id { tenant, .. }) = match wait.question {
-            Question::Open(key, _) => (self.holds[&key].lane, self.holds[&key].id),
+            Question::Open(key) => (self.holds[&key].lane(), self.holds[&key].id),
             Question::Cancel(_, id) => (Lane::Cancels, id),
-            Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),
         };
         let has_room = self.session.as_ref().is_none_or(|it| match lane {
             Lane::Cancels => it.has_room_for_cancel(tenant),
@@ -50,35 +48,39 @@ impl Client {
     }
 
     fn ask_now(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
-        let command = match wait.question {
-            Question::Open(key, stream) => {
-                let hold = &self.holds[&key];
-                Command::Open(hold.id, hold.body, stream, None)
+        wait.ask_at = None;
+        match wait.question {
+            _ if !self.is_answering(now) || self.lease.stop_at().is_none() => wait.ask_later(now),
+            Question::Open(key) => {
+                let open = Command::Open(self.holds[&key].open());
+                let number = self.submit(now, open, Purpose::Wait(id));
+                self.holds.entry(key).and_modify(|it| it.first_open = it.first_open.or(number));
             }
-            Question::Cancel(cancel, id) => Command::Cancel(id, Some(cancel.0), None),
-            Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),
-        };
-        if self.is_answering(now) && self.lease.stop_at().is_some() {
-            wait.ask_at = None;
-            if let Question::Open(key, _) = wait.question {
-                self.holds.entry(key).and_modify(|it| it.was_asked_for = true);
+            Question::Cancel(cancel, cancelled) => {
+                let cancel = Command::Cancel { id: cancelled, number: Some(cancel.0), late_by: None };
+                self.submit(now, cancel, Purpose::Wait(id));
             }
-            self.submit(now, command, Purpose::Wait(id));
-        } else {
-            wait.ask_later(now);
         }
         self.waits.insert(id, wait);
     }
 
     /// Does what is due for a question that has no answer yet.
     pub(super) fn attend(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
-        if let (Some(_), Question::Cancel(_, cancelled)) =
-            (wait.pass_on_at.take_if(|at| *at <= now), wait.question)
-        {
-            self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
+        let is_checked = wait.check_at.take_if(|at| *at <= now).is_some();
+        match wait.question {
+            _ if !is_checked => {}
+            Question::Cancel(_, cancelled) => {
+                self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
+            }
+            Question::Open(_) if self.is_in_reach(now) => wait.check_later(now),
+            Question::Open(_) => return self.give_up(now, wait, Error::TableSilent),
         }
+        let error = match wait.question {
+            Question::Open(_) => self.lateness(now),
+            Question::Cancel(..) => wait.error,
+        };
         match () {
-            () if now >= wait.deadline() => self.give_up(now, wait),
+            () if now >= wait.deadline() => self.give_up(now, wait, error),
             () if wait.ask_at.is_some_and(|at| at <= now) => self.ask(now, id, wait),
             () => self.waits.insert(id, wait),
         }
@@ -90,62 +92,49 @@ impl Client {
             && matches!(outcome, Outcome::Done | Outcome::Restricted)
             && now < wait.since + MEMORY
         {
-            self.remember_cancel(wait.since, id);
+            self.barred.insert(wait.since, id.key);
         }
-        wait.error = match (wait.question, outcome) {
-            (Question::Open(key, _), Outcome::Waiting) if self.holds[&key].id.made_up.is_none() => {
+        let error = match (wait.question, outcome) {
+            (Question::Open(key), Outcome::Done) => return self.handle_opened(now, key, Ok(None)),
+            (Question::Open(key), Outcome::Opened(summary)) => {
+                return self.handle_opened(now, key, Ok(Some(summary)));
+            }
+            (Question::Open(key), Outcome::Waiting) => {
                 // Another body holds the ID. If that has been refused, its close is on its way.
-                if self.holds[&key].lane == Lane::NewRequests && wait.ask_after_close(now) {
+                if self.holds[&key].lane() == Lane::NewRequests && wait.ask_after_close(now) {
                     return self.waits.insert(id, wait);
                 }
                 Error::Conflict
             }
-            (_, Outcome::Waiting) => {
+            (Question::Open(_), Outcome::Cancelled) => Error::Cancelled,
+            (Question::Open(_), Outcome::Conflict) => Error::Conflict,
+            (Question::Open(_), Outcome::Expired) => Error::Expired,
+            (Question::Open(_), Outcome::Full) => Error::NoRoom,
+            (Question::Open(_), _) => Error::TableRefusesIds,
+            (Question::Cancel(id, _), Outcome::Done) => {
+                let took = now.saturating_sub(wait.since);
+                return self.events.push(Event::CancelDone { id, result: Ok(()), took });
+            }
+            (Question::Cancel(..), Outcome::Waiting) => {
                 wait.error = Error::GatewaySilent;
                 wait.answered_after.get_or_insert(now.saturating_sub(wait.since));
                 wait.ask_later(now);
                 return self.waits.insert(id, wait);
             }
-            (Question::Open(key, _), Outcome::Owner(_))
-                if self.rivals.may_know_ids(now) && self.holds[&key].grant != Grant::Body =>
-            {
-                Error::TwoTables
-            }
-            (Question::Cancel(..), Outcome::Done) if self.rivals.has_second_table(now) => {
-                Error::TwoTables
-            }
-            (Question::Open(key, _), Outcome::Owner(owner)) => {
-                return self.handle_opened(now, key, Ok(owner));
-            }
-            (Question::Cancel(id, _), Outcome::Done) => {
-                let took = now.saturating_sub(wait.since);
-                return self.events.push(Event::CancelDone { id, result: Ok(()), took });
-            }
             (Question::Cancel(..), Outcome::Full) => Error::TooManyCancels,
-            (Question::Cancel(_, id), _) => {
-                // Its holder may reach only a replica of the lost table.
-                self.pass_on_cancel(now, id, now.saturating_sub(wait.since));
-                Error::TableConfirmsNoCancel
-            }
-            (_, Outcome::Cancelled) => Error::Cancelled,
-            (_, Outcome::Conflict) => Error::Conflict,
-            (_, Outcome::Full) => Error::TooManyIds,
-            (_, _) => Error::TableRefusesIds,
+            (Question::Cancel(..), _) => Error::TableConfirmsNoCancel,
         };
-        self.give_up(now, wait);
+        self.give_up(now, wait, error);
     }
 
-    /// Ends a wait with its error, or for what cannot fail, with the answer that needs no table.
-    pub(super) fn give_up(&mut self, now: Duration, Wait { question, since, error, .. }: Wait) {
-        let event = match question {
-            Question::Open(key, _) => return self.handle_opened(now, key, Err(error)),
-            Question::FirstSwap(key, version) => Event::Swapped { key, version, result: Ok(()) },
+    pub(super) fn give_up(&mut self, now: Duration, wait: Wait, error: Error) {
+        match wait.question {
+            Question::Open(key) => self.handle_opened(now, key, Err(error)),
             Question::Cancel(id, _) => {
                 self.answers.end(id.0);
-                Event::CancelDone { id, result: Err(error), took: now.saturating_sub(since) }
+                let took = now.saturating_sub(wait.since);
+                self.events.push(Event::CancelDone { id, result: Err(error), took });
             }
-            Question::Lookup(id) => self.lookups.finish(id, [], None),
-        };
-        self.events.push(event);
+        }
     }
 }

@@ -51,7 +51,7 @@ impl CancelWindow {
     }
 
     pub(super) fn note_submitted(&mut self, command: &Command) {
-        if let Command::Cancel(id, ..) = command {
+        if let Command::Cancel { id, .. } = command {
             *self.pending.entry(id.tenant).or_default() += 1;
         }
     }
@@ -66,7 +66,7 @@ impl CancelWindow {
         let (mut most, mut count) = (0, 0_usize);
         for command in answered {
             count += 1;
-            if let Command::Cancel(id, ..) = command
+            if let Command::Cancel { id, .. } = command
                 && let Some(pending) = self.pending.remove(&id.tenant)
             {
                 most = most.max(pending);

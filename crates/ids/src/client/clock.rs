@@ -3,57 +3,33 @@
 //! Each answer to a renewal has the table's time at some moment after that was asked for. Table time
 //! never runs fast, so counting on from the question gives a time that the table has not passed.
 
-use std::collections::VecDeque;
 use std::time::Duration;
-
-use baton_protocol::table::{TableId, TableTime};
 
 use crate::allowing_for_drift;
 
-/// Replicas and gateways of a lost table may still send messages that are dated by it.
-const TABLES_MAX: usize = 8;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Clock {
-    /// One for each table, with when it was asked for. The oldest is first.
-    readings: VecDeque<(Duration, TableTime)>,
+    /// When the table's time was last asked for, and what it was then at most.
+    reading: Option<(Duration, Duration)>,
 }
 
 impl Clock {
-    /// `time` is None if the table's rules let its time stand still.
-    pub(super) fn set(
-        &mut self,
-        now: Duration,
-        asked_at: Duration,
-        table: TableId,
-        time: Option<Duration>,
-    ) {
-        let known = self.latest(asked_at, table);
-        self.readings.retain(|(_, it)| it.table != table);
-        let Some(time) = time else { return };
+    pub(super) fn set(&mut self, now: Duration, asked_at: Duration, time: Duration) {
         // A slow answer says less than was known before.
         let earliest = time.saturating_sub(now.saturating_sub(asked_at));
-        let time = known.unwrap_or(time).clamp(earliest, time);
-        if self.readings.len() == TABLES_MAX {
-            self.readings.pop_front();
-        }
-        self.readings.push_back((asked_at, TableTime { table, time }));
+        let time = self.latest(asked_at).unwrap_or(time).clamp(earliest, time);
+        self.reading = Some((asked_at, time));
     }
 
     /// The table's time is no later than this, so nothing that is dated by it seems older than it is.
-    pub(super) fn latest(&self, now: Duration, table: TableId) -> Option<Duration> {
-        self.read(now, table).map(|(time, passed)| time + allowing_for_drift(passed))
+    pub(super) fn latest(&self, now: Duration) -> Option<Duration> {
+        self.reading.map(|(at, time)| time + allowing_for_drift(now.saturating_sub(at)))
     }
 
-    /// For hints, which may seem a little older or younger than they are.
-    pub(super) fn estimate(&self, now: Duration, table: TableId) -> Option<TableTime> {
-        self.read(now, table).map(|(time, passed)| TableTime { table, time: time + passed })
-    }
-
-    /// The last reading, and how long ago that was.
-    fn read(&self, now: Duration, table: TableId) -> Option<(Duration, Duration)> {
-        let (at, reading) = self.readings.iter().find(|(_, it)| it.table == table)?;
-        Some((reading.time, now.saturating_sub(*at)))
+    /// For hints, which may seem a little older or younger than they are. While table time stands still,
+    /// every gateway's estimate goes on alike.
+    pub(super) fn estimate(&self, now: Duration) -> Option<Duration> {
+        self.reading.map(|(at, time)| time + now.saturating_sub(at))
     }
 }
 
@@ -66,7 +42,7 @@ mod tests {
 
     #[test]
     fn the_table_never_passes_the_latest_time_however_late_its_answers_are() {
-        let (mut random, table) = (SmallRng::seed_from_u64(1), TableId(1));
+        let mut random = SmallRng::seed_from_u64(1);
         let mut wait = || Duration::from_millis(1 << random.random_range(0..20));
         for percent in [99, 100, 101] {
             let time_at = |now: Duration| Duration::from_secs(5) + now / 100 * percent;
@@ -74,9 +50,9 @@ mod tests {
             for _ in 0..1000 {
                 let (asked_at, applied_at) = (now, now + wait());
                 now = applied_at + wait();
-                clock.set(now, asked_at, table, Some(time_at(applied_at)));
+                clock.set(now, asked_at, time_at(applied_at));
                 now += wait();
-                assert!(clock.latest(now, table) >= Some(time_at(now)));
+                assert!(clock.latest(now) >= Some(time_at(now)));
             }
         }
     }

@@ -1,11 +1,11 @@
 //! A congestion window on a gateway's commands to the table.
 //!
-//! An open that waits behind too many commands is refused all the same, and costs the table as much as
-//! one that is in time. Its client then retries. So a long queue would keep itself long, and serve nobody.
+//! Running streams' tokens and cancels wait in the same queue as opens. So while the table is behind, new
+//! requests are refused. A table that is only slow to sync has no queue, and is not spared anything.
 
 use std::time::Duration;
 
-/// An outcome that takes longer has come after its request was refused.
+/// An outcome that takes longer is late.
 pub(super) const LATE_AFTER: Duration = Duration::from_millis(120);
 
 /// After a late outcome, the window is cut to give this wait.
@@ -34,7 +34,7 @@ impl Congestion {
         now < self.until && pending >= self.window
     }
 
-    /// `count` of the `pending` commands have had their outcomes, the last of them after `wait`.
+    /// `count` of the `pending` commands have had their outcomes, the last of them after `wait` in a queue.
     pub(super) fn observe(&mut self, now: Duration, pending: usize, count: usize, wait: Duration) {
         if wait > LATE_AFTER && (pending >= BLAMED_FROM_PENDING || self.is_full(now, pending)) {
             let fitting = pending as f32 * WAIT_AFTER_CUT.div_duration_f32(wait);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use baton_protocol::RequestKey;
 
 use super::output::Event;
+use super::runs::RunId;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Events {
@@ -27,19 +28,28 @@ impl Events {
         }
     }
 
-    pub(super) fn pop(&mut self) -> Option<Event> {
+    pub(super) fn drop_lease_losses(&mut self) {
+        let count = self.queue.len();
+        self.queue.retain(|it| !matches!(it, Event::LeaseLost(_)));
+        self.popped += count - self.queue.len();
+    }
+
+    /// Skips those of a run unless it `is_heeded`.
+    pub(super) fn pop(&mut self, is_heeded: impl Fn(RunId) -> bool) -> Option<Event> {
         while let Some(event) = self.queue.pop_front() {
             self.popped += 1;
             match &event {
                 Event::Opened { key, .. }
                 | Event::Refused { key, .. }
-                | Event::Replaced { key, .. }
-                | Event::Swapped { key, .. }
+                | Event::Read { key, .. }
                     if self.forgotten.get(key).is_some_and(|&end| self.popped <= end) => {}
+                Event::Committed { run, .. } | Event::Lost { run, .. } | Event::NoRoom { run, .. } if !is_heeded(*run) => {}
                 _ => return Some(event),
             }
         }
-        self.forgotten.clear();
+        if !self.forgotten.is_empty() {
+            self.forgotten.clear();
+        }
         None
     }
 }

@@ -19,14 +19,14 @@ pub(super) struct Lease {
     term: Option<(Duration, Duration)>,
     /// None while a renewal is on its way.
     renew_at: Option<Duration>,
-    /// Those of the current table. None until that has acknowledged a renewal.
+    /// None until the table has acknowledged a renewal.
     pub(super) restrictions: Option<Restrictions>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Serving,
-    /// It serves nothing more, and has yet to tell the table all that it knows.
+    /// It serves nothing more, and waits for the answers to its last cancels.
     Leaving,
     /// It has asked the table to end the lease.
     Releasing,
@@ -36,16 +36,11 @@ pub(super) enum Stage {
 
 impl Lease {
     pub(super) fn new() -> Self {
-        Self { stage: Stage::Serving, term: None, renew_at: None, restrictions: None }
+        Self { stage: Stage::Serving, term: None, renew_at: Some(Duration::ZERO), restrictions: None }
     }
 
     pub(super) fn is_over(&self) -> bool {
         matches!(self.stage, Stage::Released | Stage::Lost)
-    }
-
-    /// When its last acknowledged renewal was asked for.
-    pub(super) fn renewed_at(&self) -> Option<Duration> {
-        self.term.map(|(since, _)| since)
     }
 
     /// When the gateway must end its streams.
@@ -58,22 +53,9 @@ impl Lease {
         self.term.map(|(since, lasts)| since + lasts / 20 * 19)
     }
 
-    /// Forgets what was asked of the last table.
-    pub(super) fn join_table(&mut self) {
-        (self.renew_at, self.restrictions) = (Some(Duration::ZERO), None);
-        if self.stage == Stage::Releasing {
-            self.stage = Stage::Leaving;
-        }
-    }
-
     /// Makes a renewal due, unless one is on its way.
     pub(super) fn hurry(&mut self) {
         self.renew_at = self.renew_at.map(|_| Duration::ZERO);
-    }
-
-    /// Makes a renewal due, even if one is on its way.
-    pub(super) fn insist(&mut self) {
-        self.renew_at = Some(Duration::ZERO);
     }
 
     /// Whether to renew now. If so, no other renewal is due until that one is acknowledged.

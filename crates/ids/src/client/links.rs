@@ -14,6 +14,17 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Once a heartbeat has had no answer for this long, any replica that does answer is preferred.
 const DOUBTED_AFTER: Duration = Duration::from_millis(250);
 
+/// While a command has waited for this long, heartbeats are this far apart. They never wait for a disk, so
+/// they tell a table that is slow from one that is out of reach.
+const PROBE_INTERVAL: Duration = Duration::from_millis(30);
+
+/// A replica is out of reach once a heartbeat has had no answer for this long. With the interval, that
+/// leaves time for a refusal to reach its client within 150 ms.
+const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(85);
+
+/// Longer than an election on slow disks. Replicas that have no leader by then do not reach each other.
+const LEADERLESS_MAX: Duration = Duration::from_millis(1500);
+
 /// Time for TCP to send a packet again several times. After that, a new connection is quicker.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -23,6 +34,8 @@ pub(super) struct Links {
     /// By ordinal. None while it is down.
     links: Vec<Option<Link>>,
     dials: u64,
+    /// When a replica last said that there is a leader.
+    led_at: Option<Duration>,
     actions: Vec<Action>,
 }
 
@@ -42,6 +55,15 @@ impl Link {
     fn is_heard(&self, now: Duration) -> bool {
         self.asked_at.is_none_or(|at| now <= at + DOUBTED_AFTER)
     }
+
+    fn is_in_reach(&self, now: Duration) -> bool {
+        self.asked_at.is_none_or(|at| now < at + OUT_OF_REACH_AFTER)
+    }
+
+    /// When its next heartbeat is due, while a command has waited since then. None if one is on its way.
+    fn probe_at(&self, waiting_since: Duration) -> Option<Duration> {
+        self.asked_at.is_none().then(|| self.heard_at.max(waiting_since) + PROBE_INTERVAL)
+    }
 }
 
 /// A way to a table's log. What was sent by one route may be lost when another takes its place.
@@ -54,11 +76,7 @@ pub(super) struct Route {
 
 impl Links {
     pub(super) fn new(lease: LeaseId, replicas: usize) -> Self {
-        Self { lease, links: vec![None; replicas], dials: 0, actions: Vec::new() }
-    }
-
-    pub(super) fn replicas(&self) -> usize {
-        self.links.len()
+        Self { lease, links: vec![None; replicas], dials: 0, led_at: None, actions: Vec::new() }
     }
 
     pub(super) fn handle_up(&mut self, now: Duration, ordinal: usize) {
@@ -86,20 +104,25 @@ impl Links {
                 link.is_near = now <= asked_at + LATE_AFTER;
             }
             (link.standing, link.heard_at, link.is_doubted) = (standing, now, false);
+            if standing.is_some_and(|it| it.leader != Leader::Unknown) {
+                self.led_at = Some(now);
+            }
         }
     }
 
-    /// Sends heartbeats, and gives up the links that do not answer them.
-    pub(super) fn tick(&mut self, now: Duration) {
+    /// Sends heartbeats, and gives up the links that do not answer them. Its oldest command with no outcome
+    /// has been `waiting_since`.
+    pub(super) fn tick(&mut self, now: Duration, waiting_since: Option<Duration>) {
         for (ordinal, slot) in self.links.iter_mut().enumerate() {
             let Some(link) = slot else { continue };
+            let probe_at = waiting_since.and_then(|it| link.probe_at(it));
             match link.asked_at {
                 Some(at) if now > at + GIVEN_UP_AFTER => {
                     *slot = None;
                     self.actions.push(Action::HangUp(ordinal));
                 }
                 Some(at) if now > at + LATE_AFTER => link.is_near = false,
-                None if now >= link.heard_at + HEARTBEAT_INTERVAL => {
+                None if now >= link.heard_at + HEARTBEAT_INTERVAL || probe_at.is_some_and(|at| now >= at) => {
                     link.asked_at = Some(now);
                     self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
                 }
@@ -108,14 +131,14 @@ impl Links {
         }
     }
 
-    /// Prefers any other replica, until that one answers a heartbeat.
+    pub(super) fn probe_at(&self, waiting_since: Duration) -> Option<Duration> {
+        self.links.iter().flatten().filter_map(|it| it.probe_at(waiting_since)).min()
+    }
+
+    /// Prefers any other replica, if that one has yet to answer a heartbeat, and until it does.
     pub(super) fn doubt(&mut self, now: Duration, ordinal: usize) {
         if let Some(link) = &mut self.links[ordinal] {
-            link.is_doubted = true;
-            if link.asked_at.is_none() {
-                link.asked_at = Some(now);
-                self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
-            }
+            link.is_doubted = link.asked_at.is_some_and(|at| now >= at + PROBE_INTERVAL / 2);
         }
     }
 
@@ -124,6 +147,7 @@ impl Links {
         for link in self.links.iter_mut().flatten() {
             link.asked_at = link.asked_at.map(|_| now);
         }
+        self.led_at = self.led_at.map(|_| now);
     }
 
     /// The replica of that table that is most likely to lead or, failing that, to reach the leader.
@@ -136,6 +160,22 @@ impl Links {
         self.best_of(now, |it| {
             it.standing.table == route.standing.table && it.ordinal != route.ordinal
         })
+    }
+
+    pub(super) fn is_near(&self, ordinal: usize) -> bool {
+        self.links[ordinal].as_ref().is_some_and(|it| it.is_near)
+    }
+
+    /// Whether a majority of that table's replicas answer and have lately had a leader, or else a leader
+    /// answers, which it does only while it hears a majority.
+    pub(super) fn reaches_a_majority(&self, now: Duration, table: TableId) -> bool {
+        let reached = || {
+            let routes = self.routes().filter(|(_, link)| link.is_in_reach(now));
+            routes.map(|(it, _)| it.standing).filter(|it| it.table == table)
+        };
+        let is_led = self.led_at.is_some_and(|at| now < at + LEADERLESS_MAX);
+        reached().any(|it| it.leader == Leader::Me)
+            || (is_led && reached().count() > self.links.len() / 2)
     }
 
     pub(super) fn is_near_a_majority(&self) -> bool {
@@ -157,11 +197,9 @@ impl Links {
         })
     }
 
-    /// The replicas that know of a leader in a table that is new to the caller.
-    pub(super) fn to_new_tables(&self, is_new: impl Fn(TableId) -> bool) -> Vec<Route> {
-        let led =
-            self.routes().map(|(it, _)| it).filter(|it| it.standing.leader != Leader::Unknown);
-        led.filter(|it| is_new(it.standing.table)).collect()
+    /// The replicas that know of a leader.
+    pub(super) fn to_leaders(&self) -> Vec<Route> {
+        self.routes().map(|(it, _)| it).filter(|it| it.standing.leader != Leader::Unknown).collect()
     }
 
     pub(super) fn table_of(&self, ordinal: usize) -> Option<TableId> {

@@ -1,9 +1,9 @@
-//! A gateway's side of the table.
+//! A gateway's side of the table. The [`Client`] passes each call to the [`shard`] that has its ID.
 //!
-//! | Part | Owns |
+//! | Part of a shard | Owns |
 //! |---|---|
 //! | [`links`] | which replicas answer, and which of them leads |
-//! | [`session`] | the numbered commands to one table |
+//! | [`session`] | the numbered commands |
 //! | [`congestion`] | how many of them may wait at a table that is behind |
 //! | [`cancel_window`] | how many of them may be one tenant's cancels |
 //! | [`turns`] | the questions that wait for room among them |
@@ -11,81 +11,45 @@
 //! | [`clock`] | what time it is in the table |
 //! | [`pauses`] | whether this process has been paused |
 //! | [`hold`] | an ID for which the gateway has a connection |
-//! | [`recent`] | the IDs of the last minute, for a new table |
-//! | [`legacy`] | those of them that it hands on as it leaves |
-//! | [`made_up`] | which of its own IDs the table knows of |
+//! | [`runs`] | the tokens on their way to the table |
+//! | [`barred`] | the IDs that it has lately seen cancelled |
 //! | [`answers`] | the cancels whose answers are yet to be written |
-//! | [`rivals`] | whether other gateways have another table |
-//! | [`roster`] | which gateways the table hears from, and which it misses |
 //! | [`waits`] | deadlines, and when to ask again |
 //!
-//! This file joins tables and keeps the lease. [`requests`] has what a gateway asks about an ID,
-//! [`asking`] how it waits for answers, and [`ages`] what it does with word that may be old. [`status`] says how things stand.
+//! A shard opens and closes IDs in [`holds`], and cancels them in [`cancels`]. [`asking`] has how it
+//! waits for answers, and [`status`] says how things stand.
 
-mod ages;
 mod answers;
 mod asking;
+mod barred;
 mod cancel_window;
+mod cancels;
 mod clock;
 mod congestion;
 mod events;
 mod hold;
+mod holds;
 mod lease;
-mod legacy;
 mod links;
 mod lookups;
-mod made_up;
 mod output;
 mod pauses;
-mod recent;
-mod requests;
-mod rivals;
-mod roster;
+mod runs;
 mod session;
+mod shard;
 mod status;
 mod turns;
 mod waits;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem;
 use std::time::Duration;
 
-use baton_protocol::RequestKey;
-use baton_protocol::table::{
-    Call, Command, LeaseId, Lessee, Outcome, Proposal, Renewal, Reply, Report, TableId,
-};
+use baton_protocol::table::{Beginning, Hint, Id, LeaseId, Lessee, Reply, Shard, StreamId};
+use baton_protocol::{BodyDigest, Finish, Logprob, RequestKey, TokenId};
 
-use self::answers::Answers;
-use self::clock::Clock;
-use self::events::Events;
-use self::hold::{Grant, Hold, Ownership};
-use self::lease::{Lease, Stage};
-use self::legacy::Legacy;
-use self::links::Links;
 use self::lookups::Lookups;
-use self::made_up::MadeUpIds;
-pub use self::made_up::Maker;
-pub use self::output::{Action, CancelId, Error, Event, Hints, LeaseLoss, LookupId, Stream, Swap};
-use self::pauses::Pauses;
-use self::recent::Recent;
-use self::rivals::Rivals;
-use self::roster::Roster;
-use self::session::Session;
-use self::turns::Turns;
-use self::waits::{WaitId, Waits};
-use crate::Grace;
-
-/// The client asks to be woken this often, for heartbeats, renewals and expiry.
-const TICK: Duration = Duration::from_millis(50);
-
-/// Short enough for a cancel that is waiting to be asked of a new table.
-const ACQUIRE_INTERVAL: Duration = Duration::from_millis(50);
-
-/// After a long pause everything expires at once, and a cancel must not wait behind it.
-const EXPIRIES_PER_TICK_MAX: usize = 8192;
-
-/// Refusals can come in floods, and one in a minute is enough to keep an answer.
-const RETRIED_PER_RENEWAL_MAX: usize = 1024;
+pub use self::output::{Action, CancelId, Error, Event, LeaseLoss, LookupId};
+pub use self::runs::RunId;
+use self::shard::ShardClient;
 
 /// Every `now` must be from a clock that goes on while the process or its machine sleeps. After any
 /// call, take all [events](Client::poll_event) and act on them before taking the
@@ -93,445 +57,276 @@ const RETRIED_PER_RENEWAL_MAX: usize = 1024;
 #[derive(Clone, Debug)]
 pub struct Client {
     id: LeaseId,
-    lessee: Lessee,
-    links: Links,
-    /// None until a table has given it a lease.
-    session: Option<Session<Purpose>>,
-    tables_joined: u32,
-    acquire_at: Duration,
-    lease: Lease,
-    holds: BTreeMap<RequestKey, Hold>,
-    /// Numbers both holds and swaps.
-    serials: u64,
-    recent: Recent,
-    legacy: Legacy,
-    grace: Grace,
-    /// The sampled answers that clients may still want, for the next renewal.
-    retried: BTreeSet<RequestKey>,
-    /// IDs that the table must be told of, once there is room among the commands.
-    backlog: VecDeque<RequestKey>,
-    made_up: MadeUpIds,
-    waits: Waits,
-    turns: Turns,
-    answers: Answers,
+    shards: Vec<ShardClient>,
+    replicas_per_shard: usize,
     lookups: Lookups,
-    rivals: Rivals,
-    roster: Roster,
-    clock: Clock,
-    pauses: Pauses,
-    ticked_at: Duration,
-    /// When a table last answered, and when it last did after [`MEMORY`] in which none had.
-    answered_at: Duration,
-    returned_at: Duration,
-    /// When it last joined a table with no time awake in the one before, since a pause.
-    overslept_at: Duration,
-    events: Events,
 }
 
-/// What a command's outcome is for.
-#[derive(Clone, Copy, Debug)]
-enum Purpose {
-    Nothing,
-    Wait(WaitId),
-    /// A swap or a report, by the hold with that serial.
-    Hold(RequestKey, u64),
-    /// A renewal that was asked for at that time.
-    Renewal(Duration),
+/// What a request opens its ID with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Opening {
+    /// An upload has none yet.
+    pub body: Option<BodyDigest>,
+    /// The answer's most tokens, times their [weight](baton_protocol::Sampling::token_weight).
+    pub tokens_max: u32,
+    /// The ID was made up for this very request.
+    pub is_new: bool,
+    /// It goes before new requests.
+    pub is_resume: bool,
 }
 
-/// For the shell.
+/// For the shell, which names each replica by its place in the list of all shards' replicas.
 impl Client {
-    /// `lease` must be new to every table, so draw it at random.
-    pub fn new(lease: LeaseId, lessee: Lessee, replicas: usize) -> Self {
-        Self {
-            id: lease,
-            lessee,
-            links: Links::new(lease, replicas),
-            session: None,
-            tables_joined: 0,
-            acquire_at: Duration::ZERO,
-            lease: Lease::new(),
-            holds: BTreeMap::new(),
-            serials: 0,
-            recent: Recent::default(),
-            legacy: Legacy::default(),
-            grace: Grace::default(),
-            retried: BTreeSet::new(),
-            backlog: VecDeque::new(),
-            made_up: MadeUpIds::new(lease),
-            waits: Waits::default(),
-            turns: Turns::default(),
-            answers: Answers::default(),
-            lookups: Lookups::default(),
-            rivals: Rivals::default(),
-            roster: Roster::default(),
-            clock: Clock::default(),
-            pauses: Pauses::default(),
-            ticked_at: Duration::ZERO,
-            answered_at: Duration::ZERO,
-            returned_at: Duration::ZERO,
-            overslept_at: Duration::ZERO,
-            events: Events::default(),
-        }
+    /// `lease` must be new to the table, so draw it at random. `shards` must divide `replicas`.
+    pub fn new(lease: LeaseId, lessee: Lessee, replicas: usize, shards: u16) -> Self {
+        let replicas_per_shard = replicas / usize::from(shards);
+        assert_eq!(replicas_per_shard * usize::from(shards), replicas, "shards are of equal size");
+        let shard = |index| {
+            let shard = Shard { index, count: shards };
+            ShardClient::new(lease, lessee.clone(), shard, replicas_per_shard)
+        };
+        let shards = (0..shards).map(shard).collect();
+        Self { id: lease, shards, replicas_per_shard, lookups: Lookups::default() }
+    }
+
+    /// A replica's shard, and its ordinal in that.
+    fn locate(&self, ordinal: usize) -> (usize, usize) {
+        (ordinal / self.replicas_per_shard, ordinal % self.replicas_per_shard)
+    }
+
+    fn index_of(&self, key: RequestKey) -> usize {
+        Shard::of(key, self.shards.len() as u16).index.into()
+    }
+
+    fn shard(&self, key: RequestKey) -> &ShardClient {
+        &self.shards[self.index_of(key)]
+    }
+
+    fn shard_mut(&mut self, key: RequestKey) -> &mut ShardClient {
+        let index = self.index_of(key);
+        &mut self.shards[index]
     }
 
     pub fn handle_link_up(&mut self, now: Duration, ordinal: usize) {
-        self.observe(now);
-        self.links.handle_up(now, ordinal);
+        let (shard, ordinal) = self.locate(ordinal);
+        self.shards[shard].observe(now);
+        self.shards[shard].links.handle_up(now, ordinal);
     }
 
     pub fn handle_link_down(&mut self, now: Duration, ordinal: usize) {
-        self.observe(now);
-        self.links.handle_down(ordinal);
+        let (shard, ordinal) = self.locate(ordinal);
+        self.shards[shard].observe(now);
+        self.shards[shard].links.handle_down(ordinal);
     }
 
     pub fn handle_reply(&mut self, now: Duration, ordinal: usize, reply: Reply) {
-        self.observe(now);
+        let (index, ordinal) = self.locate(ordinal);
+        let shard = &mut self.shards[index];
+        shard.observe(now);
         match reply {
-            Reply::Standing(standing) => self.links.hear(now, ordinal, standing),
-            _ if self.lease.is_over() => {}
-            Reply::Acquired { table, tables_joined, times } => {
-                if let Some((asked_at, time)) = times {
-                    self.clock.set(now, asked_at, table, Some(time));
-                }
-                if tables_joined == self.tables_joined {
-                    self.join(now, table);
-                }
+            Reply::LookedUp { cancelled, as_of, begun } => {
+                let is_news = shard.is_news(now, as_of);
+                self.lookups.handle_reply(index, is_news, &cancelled, begun);
             }
-            Reply::Applied { table, first, outcomes } => {
-                let Some(session) = self.session.as_mut().filter(|it| it.table == table) else {
-                    return;
-                };
-                if now > std::mem::replace(&mut self.answered_at, now) + crate::MEMORY {
-                    self.returned_at = now;
-                }
-                for (command, purpose, outcome) in session.handle_outcomes(now, first, outcomes) {
-                    self.handle_outcome(now, command, purpose, outcome);
-                }
-            }
-            Reply::LeaseEnded(_) => self.lose_lease(LeaseLoss::Ended),
-            // It could not tell the age of that, and serves nothing yet.
-            Reply::Cancelled(..) if self.session.is_none() => {}
-            Reply::Cancelled(id, at) => self.hear_of_cancel(now, id.key, self.age_of(now, at)),
-            Reply::Retried(report) => self.handle_retried(now, *report),
-            Reply::Remember(report) => self.inherit(now, *report),
-            Reply::Wanted(number) => self.announce(now, number),
-            Reply::LookedUp(answers, as_of, begun, sampled) => {
-                sampled.into_iter().flatten().for_each(|key| self.want(key));
-                self.handle_lookups(now, answers, as_of, begun)
-            }
-            Reply::Ordered(..) | Reply::Status(_) | Reply::Forecast { .. } => {}
+            reply => shard.handle_reply(now, ordinal, reply),
         }
-    }
-
-    pub fn replicas(&self) -> usize {
-        self.links.replicas()
     }
 
     pub fn tick(&mut self, now: Duration) {
-        self.observe(now);
-        self.ticked_at = now;
-        self.links.tick(now);
-        while let Some((id, wait)) = self.waits.pop_due(now) {
-            self.attend(now, id, wait);
-        }
-        self.turns.prune(|it| !self.waits.goes_on(now, it));
-        for expired in self.recent.expire(now, self.grace, EXPIRIES_PER_TICK_MAX) {
-            if expired.is_new {
-                self.made_up.end(expired.id);
-            }
-        }
-        // While the table is silent, what has been forgotten must not pile up.
-        let is_forgotten =
-            |key: &mut _| !self.holds.contains_key(key) && !self.recent.contains(*key);
-        while self.backlog.pop_front_if(is_forgotten).is_some() {}
+        self.shards.iter_mut().for_each(|it| it.tick(now));
+        self.lookups.tick(now);
     }
 
     /// When to [tick](Client::tick) and take the actions, at the latest.
     pub fn wake_at(&self) -> Option<Duration> {
-        let lease = [self.lease.stop_at(), self.session.as_ref().and_then(Session::wake_at)];
-        let lease = lease.into_iter().flatten().filter(|_| !self.lease.is_over());
-        lease.chain(self.waits.wake_at()).chain([self.ticked_at + TICK]).min()
+        self.shards.iter().map(ShardClient::wake_at).chain(self.lookups.wake_at()).min()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop()
+        let event = self.shards.iter_mut().find_map(ShardClient::poll_event);
+        if let Some(Event::LeaseLost(_)) = event {
+            self.shards.iter_mut().for_each(ShardClient::stop);
+        }
+        event.or_else(|| self.lookups.poll_event())
     }
 
     pub fn poll_actions(&mut self, now: Duration) -> impl Iterator<Item = Action> {
-        if !self.lease.is_over() {
-            self.acquire(now);
-            self.take_turns(now);
-            self.report_backlog(now);
-            self.bequeath(now);
-            self.keep_lease(now);
-            self.flush(now);
+        let holds = self.shards.iter().map(|it| it.holds.len()).sum();
+        let (interval, size) = (session::interval(holds, self.shards.len()), self.replicas_per_shard);
+        for shard in &mut self.shards {
+            shard.act(now, interval);
         }
-        self.links.poll_actions()
-    }
-
-    /// Notices a pause, and the end of the lease, before anything else can happen at that time.
-    fn observe(&mut self, now: Duration) {
-        if self.pauses.observe(now) {
-            self.links.excuse_silence(now);
-            self.session.iter_mut().for_each(|it| it.begin_wait(now));
-        }
-        self.grace.note_silence(now, self.lease.renewed_at().unwrap_or(now));
-        if self.lease.stop_at().is_some_and(|at| now >= at) {
-            self.lose_lease(LeaseLoss::RanOut);
-        }
-    }
-
-    fn submit(&mut self, now: Duration, command: Command, purpose: Purpose) {
-        if let Some(session) = self.session.as_mut().filter(|_| !self.lease.is_over()) {
-            session.submit(now, command, purpose);
-        }
-    }
-
-    fn flush(&mut self, now: Duration) {
-        let Some(session) = &mut self.session else { return drop(self.lookups.take_calls()) };
-        if let Some(doubted) = session.take_doubted(now) {
-            self.links.doubt(now, doubted.ordinal);
-        }
-        let route = self.links.best(now, session.table);
-        session.pace_for(self.holds.len());
-        // Each refusal makes a lookup. While the table is behind, they wait to leave with a batch.
-        let mut may_look_up = !session.is_congested(now);
-        while let (Some(mut batch), Some(route)) = (session.poll_batch(now, self.id, route), route)
-        {
-            may_look_up = true;
-            batch.sent_at = self.clock.latest(now, session.table);
-            self.links.send(route.ordinal, Call::Propose(session.table, Proposal::Batch(batch)));
-        }
-        if let Some(mut batch) = session.poll_copy(now, self.id)
-            && let Some(other) = route.and_then(|it| self.links.best_besides(now, it))
-        {
-            batch.sent_at = self.clock.latest(now, session.table);
-            self.links.send(other.ordinal, Call::Propose(session.table, Proposal::Batch(batch)));
-        }
-        let lookups = if may_look_up { self.lookups.take_calls() } else { Vec::new() };
-        if let Some(route) = route {
-            for keys in lookups {
-                self.links.send(route.ordinal, Call::LookUp(keys));
-            }
-        }
-    }
-
-    fn handle_outcome(&mut self, now: Duration, sent: Command, purpose: Purpose, outcome: Outcome) {
-        if let (&Command::Cancel(_, Some(number), _), Outcome::Done | Outcome::Restricted) =
-            (&sent, &outcome)
-        {
-            self.answers.note_awaited(number);
-        }
-        match (purpose, outcome) {
-            (Purpose::Renewal(asked_at), Outcome::Renewed(renewal)) => {
-                self.handle_renewal(now, asked_at, *renewal);
-            }
-            (Purpose::Wait(id), outcome) => self.handle_answer(now, id, outcome),
-            (Purpose::Hold(key, serial), outcome) if self.is_held(key, serial) => {
-                self.handle_owner(now, key, sent, outcome);
-            }
-            _ => {}
-        }
-    }
-
-    fn is_held(&self, key: RequestKey, serial: u64) -> bool {
-        self.holds.get(&key).is_some_and(|it| it.serial == serial)
-    }
-}
-
-/// Joining a table.
-impl Client {
-    /// Asks for a lease from any table that it has not joined.
-    ///
-    /// A replica that claims to lead may be left over from a lost table. But a lost table commits nothing,
-    /// so one that commits what was asked after joining the current table is the later of the two.
-    /// It never goes back, since a table that it has left would take its commands for copies.
-    fn acquire(&mut self, now: Duration) {
-        if now < self.acquire_at {
-            return;
-        }
-        for route in self.links.to_new_tables(|it| !self.rivals.has_joined(it)) {
-            let (lease, lessee, tables_joined) = (self.id, self.lessee.clone(), self.tables_joined);
-            let proposal = Proposal::Acquire { lease, lessee, tables_joined, asked_at: Some(now) };
-            self.links.send(route.ordinal, Call::Propose(route.standing.table, proposal));
-            self.acquire_at = now + ACQUIRE_INTERVAL;
-        }
-    }
-
-    /// Restores what it holds, asks again what the last table did not answer, and then restores the rest.
-    fn join(&mut self, now: Duration, table: TableId) {
-        let last = self.session.replace(Session::new(table));
-        self.tables_joined += 1;
-        if self.lease.renewed_at().is_some_and(|it| !self.pauses.had_caught_up_by(it)) {
-            self.overslept_at = now;
-        }
-        self.lease.join_table();
-        self.roster.join_table(now);
-        self.rivals.join(table);
-        self.backlog = self.recent.keys().collect();
-        self.holds.values_mut().for_each(|it| it.unbroken_since = now);
-        let settled = self.holds.values_mut().filter(|it| it.ownership == Ownership::Settled);
-        settled.for_each(|it| it.ownership = Ownership::Restored);
-        for key in Vec::from_iter(self.holds.keys().copied()) {
-            self.report_hold(now, key);
-        }
-        for (number, id) in Vec::from_iter(self.answers.awaited()) {
-            self.submit(now, Command::Cancel(id, Some(number), None), Purpose::Nothing);
-        }
-        for (command, purpose) in last.into_iter().flat_map(Session::into_pending) {
-            let is_wanted = match (&command, purpose) {
-                (_, Purpose::Wait(id)) => self.waits.goes_on(now, id),
-                (Command::SetOwner { .. }, Purpose::Hold(key, serial)) => self.is_held(key, serial),
-                _ => false,
-            };
-            if is_wanted {
-                self.submit(now, command, purpose);
-            }
-        }
-    }
-
-    fn report_backlog(&mut self, now: Duration) {
-        for number in mem::take(&mut self.made_up.refused) {
-            if self.session.as_ref().is_some_and(|it| it.has_room(now)) {
-                self.announce(now, number);
-            }
-        }
-        while self.session.as_ref().is_some_and(|it| it.has_room(now))
-            && let Some(key) = self.backlog.pop_front()
-        {
-            if let Some(report) = self.recent.report(now, self.grace, key) {
-                self.report(now, report, Purpose::Nothing);
-            }
-            if self.holds.get(&key).is_some_and(|it| it.grant == Grant::Unreported) {
-                self.report_hold(now, key);
-            }
-        }
-    }
-
-    /// Tells the table of a hold, unless that waits for its open, or is made up and has no owner yet.
-    fn report_hold(&mut self, now: Duration, key: RequestKey) {
-        let Some(hold) = self.holds.get_mut(&key) else { return };
-        let (report, purpose) = (hold.report(), Purpose::Hold(key, hold.serial));
-        match hold.grant {
-            Grant::Unreported if hold.owner.is_some() => hold.grant = Grant::Body,
-            Grant::Nothing | Grant::Unreported => return,
-            Grant::Upload | Grant::Body => {}
-        }
-        self.report(now, report, purpose);
-    }
-
-    fn report(&mut self, now: Duration, mut report: Report, purpose: Purpose) {
-        let id = report.id;
-        if report.is_new {
-            self.made_up.end(id);
-        }
-        // A resume may have taken it over in the lost table.
-        report.is_new &= self.table().is_some();
-        self.submit(now, Command::Report(Box::new(report)), purpose);
-        if let Some(number) = self.made_up.number(id) {
-            self.announce(now, number);
-        }
-    }
-
-    fn announce(&mut self, now: Duration, number: u64) {
-        if self.made_up.announce(number) {
-            self.submit(now, Command::Announce(number), Purpose::Nothing);
-        }
-    }
-}
-
-/// The lease.
-impl Client {
-    /// A client may still want that sampled answer. [`Event::Retried`] follows as a rule, with its owner.
-    pub fn want(&mut self, key: RequestKey) {
-        if self.retried.len() < RETRIED_PER_RENEWAL_MAX {
-            self.retried.insert(key);
-        }
-    }
-
-    fn keep_lease(&mut self, now: Duration) {
-        let has_restored = self.lease.restrictions.is_some() || self.backlog.is_empty();
-        if self.answers.has_reports() {
-            self.lease.hurry();
-        }
-        if has_restored && self.lease.begin_renewal(now) {
-            let announced_below = self.made_up.announce_the_old(now);
-            let retried =
-                Some(Vec::from_iter(mem::take(&mut self.retried))).filter(|it| !it.is_empty());
-            let (answered, stranded) = (self.answers.take_reports(), self.rivals.stranded(now));
-            let renew = Command::Renew(announced_below, answered, retried, stranded);
-            self.submit(now, renew, Purpose::Renewal(now));
-        }
-        let has_told_all =
-            self.backlog.is_empty() && self.legacy.is_given() && self.waits.wake_at().is_none();
-        if self.lease.stage == Stage::Leaving && has_told_all {
-            self.lease.stage = Stage::Releasing;
-            self.submit(now, Command::Release(self.id), Purpose::Nothing);
-        }
-    }
-
-    fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
-        self.lease.handle_renewal(asked_at, &renewal);
-        renewal.gateways.iter().flatten().for_each(|&(it, _)| self.rivals.note_restored(it));
-        self.rivals.hear_of_stranded(now, renewal.stranded.as_deref().unwrap_or_default());
-        if renewal.gateways.is_none() && !renewal.restrictions.refuses_ids_for.is_zero() {
-            // Under the rules of 0e5492c2, a new table has no grace, and renews no retry that it refuses.
-            self.grace.extend(now, (Duration::ZERO, crate::MEMORY));
-            self.backlog.extend(self.recent.prolong_sampled(now));
-        }
-        self.roster.note(asked_at, renewal.gateways);
-        renewal.grace.into_iter().for_each(|it| self.grace.extend(now, it));
-        if let Some(table) = self.table() {
-            self.rivals.note_own(now, table, renewal.time);
-            self.clock.set(now, asked_at, table, renewal.time);
-        }
-        // Only a process that runs can ask this, and it runs in that seat, so the others have ended.
-        for predecessor in renewal.predecessors {
-            self.submit(now, Command::Release(predecessor), Purpose::Nothing);
-        }
-        for key in renewal.cancelled {
-            self.revoke_if_older(now, key, now.saturating_sub(asked_at));
-        }
-    }
-
-    fn lose_lease(&mut self, loss: LeaseLoss) {
-        match self.lease.stage {
-            Stage::Serving => {
-                self.lease.stage = Stage::Lost;
-                self.events.push(Event::LeaseLost(loss));
-            }
-            Stage::Leaving | Stage::Releasing => self.lease.stage = Stage::Released,
-            Stage::Released | Stage::Lost => {}
-        }
+        self.shards.iter_mut().enumerate().flat_map(move |(index, shard)| {
+            shard.links.poll_actions().map(move |action| match action {
+                Action::Send(ordinal, call) => Action::Send(index * size + ordinal, call),
+                Action::HangUp(ordinal) => Action::HangUp(index * size + ordinal),
+            })
+        })
     }
 
     /// Closes every hold, and ends the lease once the table has been told all. The gateway must have
     /// ended its streams.
     pub fn release(&mut self, now: Duration) {
-        self.observe(now);
-        if self.lease.stage == Stage::Serving {
-            for key in Vec::from_iter(self.holds.keys().copied()) {
-                self.close(now, key);
-            }
-            self.gather_legacy(now);
-            self.lease.stage =
-                if self.session.is_some() { Stage::Leaving } else { Stage::Released };
+        self.shards.iter_mut().for_each(|it| it.release(now));
+    }
+}
+
+/// Holds.
+impl Client {
+    /// Holds an ID, or adds the body to an upload's hold, or reads its answer's summary again.
+    ///
+    /// With a body, [`Event::Opened`], [`Event::Refused`] or [`Event::Revoked`] follows, by a command that is
+    /// sent after this call. That takes at most 150 ms while the table is out of reach, and otherwise 4 s.
+    /// With no body, only the last can follow. An error refuses only this client, and has changed nothing.
+    ///
+    /// An unlogged ID is held here alone, and only for the request that it was made up for.
+    pub fn open(&mut self, now: Duration, id: Id, opening: Opening) -> Result<(), Error> {
+        // Its cancel could not wait for a gateway that its shard has never heard of.
+        if id.unlogged.is_some() && opening.is_new && !self.shard(id.key).is_ready() {
+            return Err(self.refusal(now).unwrap_or(Error::TableSilent));
+        }
+        self.shard_mut(id.key).open(now, id, opening)
+    }
+
+    /// Notes that the request was admitted, so that its ID stays known after its close.
+    pub fn keep(&mut self, key: RequestKey) {
+        if let Some(hold) = self.shard_mut(key).holds.get_mut(&key) {
+            hold.was_admitted = true;
         }
     }
 
-    /// Whether the lease is over, so that there is nothing left to wait for.
-    pub fn has_released(&self) -> bool {
-        self.lease.is_over()
+    /// Takes that back, for a request that has been sent nothing. The hold must be closed next. The table
+    /// then forgets the answer, unless another hold has had it.
+    pub fn withdraw(&mut self, key: RequestKey) {
+        if let Some(hold) = self.shard_mut(key).holds.get_mut(&key) {
+            hold.is_withdrawn = true;
+        }
     }
 
-    /// No write to a client may begin at or after this time. None before the first lease.
-    pub fn write_until(&self) -> Option<Duration> {
-        self.lease.write_until()
+    /// Whether the ID is this gateway's to serve, with the body that it has opened it with.
+    pub fn has_granted_body(&self, key: RequestKey) -> bool {
+        self.shard(key).holds.get(&key).is_some_and(|it| it.answer().is_some())
     }
 
-    /// How long until the gateway must end its streams, if no renewal is acknowledged.
-    pub fn lease_left(&self, now: Duration) -> Option<Duration> {
-        self.lease.stop_at().map(|at| at.saturating_sub(now))
+    /// Ends the hold and its run, since the last of the ID's clients has gone.
+    pub fn close(&mut self, now: Duration, key: RequestKey) {
+        self.shard_mut(key).close(now, key);
+    }
+
+    /// Keeps the hold for uploads alone, since the last client that had a body has gone.
+    pub fn drop_body(&mut self, now: Duration, key: RequestKey) {
+        self.shard_mut(key).drop_body(now, key);
+    }
+}
+
+/// Answers. A call with a run that has ended does nothing.
+impl Client {
+    /// Begins an attempt to extend the ID's log, of which `position` tokens are known to be committed. It
+    /// ends the hold's earlier run. Its events have `slot`, which is the gateway's own number. None unless
+    /// the table has granted the ID with its body.
+    pub fn begin_run(&mut self, key: RequestKey, slot: u32, position: u32) -> Option<RunId> {
+        let shard = self.shard_mut(key);
+        let hold = shard.holds.get(&key)?;
+        let is_granted = hold.answer().is_some() && hold.id.unlogged.is_none();
+        is_granted.then(|| shard.runs.begin(hold.slot, slot, position))
+    }
+
+    /// Says how the answer began, before the run's first append. It counts only from position 0.
+    pub fn set_beginning(&mut self, run: RunId, beginning: Beginning) {
+        if let Some(extras) = self.shards[run.shard()].runs.extras(run) {
+            extras.beginning = Some(beginning);
+        }
+    }
+
+    /// Names the stream that makes the run's tokens. It goes with the next append.
+    pub fn set_hint(&mut self, run: RunId, hint: Hint) {
+        if let Some(extras) = self.shards[run.shard()].runs.extras(run) {
+            extras.hint = Some(hint);
+        }
+    }
+
+    /// Adds any number of tokens to the run, each with as many log-probabilities, and then perhaps the
+    /// ending. `delivered` is how many of the answer's tokens a client has been sent. It counts as
+    /// [admission](Self::keep).
+    ///
+    /// [`Event::Committed`], [`Event::Lost`] or [`Event::NoRoom`] follows once the table answers.
+    pub fn append(
+        &mut self,
+        run: RunId,
+        tokens: &[TokenId],
+        logprobs: &[Logprob],
+        finish: Option<Finish>,
+        delivered: u32,
+    ) {
+        self.shards[run.shard()].runs.append(run, tokens, logprobs, finish, delivered);
+    }
+
+    /// Drops what the run has not sent. It has no more events, though what it has sent may still win.
+    pub fn end_run(&mut self, run: RunId) {
+        self.shards[run.shard()].runs.end(run);
+    }
+
+    /// Asks for the ID's summary, and its tokens from that position on. [`Event::Read`] follows as a rule,
+    /// and otherwise the gateway should ask again.
+    pub fn read(&mut self, now: Duration, key: RequestKey, from: u32) {
+        self.shard_mut(key).read(now, key, from);
+    }
+
+    /// Tells the table, if that answers, that a client has been sent so many tokens of the answer with that name.
+    pub fn note_delivered(&mut self, now: Duration, key: RequestKey, name: StreamId, tokens: u32) {
+        self.shard_mut(key).note_delivered(now, key, name, tokens);
+    }
+}
+
+/// Cancels and lookups.
+impl Client {
+    /// Cancels a request, which may be running anywhere. [`Event::CancelDone`] follows within 150 ms.
+    /// If that is a success, the ID stays barred until the cancel is [answered](Self::answered).
+    pub fn cancel(&mut self, now: Duration, cancel: CancelId, id: Id) {
+        self.shard_mut(id.key).cancel(now, cancel, id);
+    }
+
+    /// As [`Self::cancel`], for one that may have lain in its socket while this process was paused. After
+    /// a long pause it fails, and ends only a request that is older than that pause.
+    pub fn cancel_unless_old(&mut self, now: Duration, cancel: CancelId, id: Id) {
+        self.shard_mut(id.key).cancel_unless_old(now, cancel, id);
+    }
+
+    /// The same, for one that will get no answer. With no 200 to count from, its minute may begin with the pause.
+    pub fn cancel_unanswered(&mut self, now: Duration, cancel: CancelId, id: Id) {
+        self.shard_mut(id.key).cancel_unanswered(now, cancel, id);
+    }
+
+    /// Notes that the cancel's answer has been written, or never will be. If it `was_late`, the ID's
+    /// minute begins again.
+    pub fn answered(&mut self, now: Duration, cancel: CancelId, was_late: bool) {
+        self.shards.iter_mut().for_each(|it| it.answered(now, cancel, was_late));
+    }
+
+    /// Whether this gateway has seen the ID cancelled in the last minute.
+    pub fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
+        self.shard(key).barred.contains(now, key)
+    }
+
+    /// Asks which IDs have been cancelled, of requests that are being refused. It writes nothing to the
+    /// log. The oldest request has had `waited` of the time that this may take.
+    pub fn look_up(&mut self, now: Duration, id: LookupId, keys: &[RequestKey], waited: Duration) {
+        let (mut cancelled, mut asked) = (Vec::new(), Vec::new());
+        for (position, &key) in keys.iter().enumerate() {
+            let index = self.index_of(key);
+            self.shards[index].observe(now);
+            if self.is_cancelled(now, key) {
+                cancelled.push(position);
+            } else if self.shards[index].is_answering(now) {
+                asked.push((index, position));
+            }
+        }
+        asked.sort_unstable();
+        let number = self.lookups.next_number();
+        for part in asked.chunk_by(|a, b| a.0 == b.0) {
+            let keys = part.iter().map(|&(_, position)| (number, keys[position]));
+            self.shards[part[0].0].lookups.push(keys);
+        }
+        self.lookups.begin(now.saturating_sub(waited), id, cancelled, asked);
     }
 }

@@ -1,10 +1,11 @@
 //! What a client tells its gateway, and asks of its shell.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::table::{Begun, Call, OtherStreams, Owner, StreamId, Version};
-use baton_protocol::{Class, EngineDigest, NodeId, Rendering, RequestKey};
+use baton_protocol::table::{Call, Shard, Summary, Unbilled};
+use baton_protocol::{BodyDigest, Logprob, RequestKey, TokenId};
+
+use super::runs::RunId;
 
 /// The gateway's own number for a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,45 +15,6 @@ pub struct CancelId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LookupId(pub u64);
 
-/// The stream that a swap attaches this gateway to.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Stream {
-    pub id: StreamId,
-    pub decode: NodeId,
-    pub decode_address: Arc<str>,
-    pub cached_tokens: u32,
-    /// The stream that made the answer's first token, if that was another.
-    pub began_on: Option<StreamId>,
-    /// The answer's, unless an earlier release began it.
-    pub class: Option<Class>,
-}
-
-impl Stream {
-    /// The answer's first stream, by which every gateway names the answer.
-    pub fn first(&self) -> StreamId {
-        self.began_on.unwrap_or(self.id)
-    }
-}
-
-impl From<Owner> for Stream {
-    fn from(
-        Owner { stream: id, decode, decode_address, cached_tokens, began_on, class, .. }: Owner,
-    ) -> Self {
-        Self { id, decode, decode_address, cached_tokens, began_on, class }
-    }
-}
-
-/// What a swap leaves for a resume that finds its stream lost, or too short. See [`Owner`].
-#[derive(Clone, Debug, Default)]
-pub struct Hints {
-    pub engine: Option<EngineDigest>,
-    pub other_streams: Option<Box<OtherStreams>>,
-    pub rendering: Option<Box<Rendering>>,
-    pub is_sampled: bool,
-    /// The new version, if it has been [reserved](crate::Client::reserve_version) to name a backup.
-    pub version: Option<Version>,
-}
-
 /// For the shell. Each names a replica by its ordinal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -61,13 +23,13 @@ pub enum Action {
     HangUp(usize),
 }
 
-/// No event of one hold comes after that hold is closed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// No event of one hold comes after that hold is closed, and none of a run after the gateway has ended it.
+#[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// An open with a body has succeeded. No token may be delivered before a swap from this owner has.
+    /// An open with a body has succeeded.
     Opened {
         key: RequestKey,
-        owner: Option<Owner>,
+        summary: Box<Summary>,
     },
     /// An open with a body has failed, so the clients that wait for it must end. The hold stays for
     /// the others, which are uploads or were granted before, and must still be closed.
@@ -80,21 +42,16 @@ pub enum Event {
         key: RequestKey,
         error: Error,
     },
-    Swapped {
-        key: RequestKey,
-        version: Version,
-        result: Result<(), Swap>,
-    },
-    /// A new table has refused a retry of that answer, here or elsewhere. Its log is wanted for another minute.
-    Retried {
-        key: RequestKey,
-        owner: Owner,
-    },
-    /// A new table knows of a later owner than this gateway. The hold stays, as after a lost swap.
-    Replaced {
-        key: RequestKey,
-        owner: Option<Owner>,
-    },
+    /// The run's log is on a majority of the disks, as far as that. The ending counts as one more token.
+    Committed { slot: u32, run: RunId, length: u32 },
+    /// An append has lost, and the run is over. What it had not committed must be dropped.
+    Lost { slot: u32, run: RunId },
+    /// An append has found the table full, and the run is over. A new one may try the same tokens.
+    NoRoom { slot: u32, run: RunId },
+    /// Committed tokens, from that position on. The summary may be older than one that came before.
+    Read { key: RequestKey, summary: Box<Summary>, from: u32, tokens: Vec<TokenId>, logprobs: Vec<Logprob> },
+    /// The gateway is to write this usage line for one that was lost. Another may write it too.
+    Unbilled(Box<Unbilled>),
     CancelDone {
         id: CancelId,
         result: Result<(), Error>,
@@ -104,20 +61,11 @@ pub enum Event {
         id: LookupId,
         /// Positions among the lookup's keys.
         cancelled: Vec<usize>,
-        /// Only a lookup of one key is told this.
-        begun: Option<Begun>,
+        /// The body that the ID has begun to answer. Only a lookup of one key is told this.
+        begun: Option<BodyDigest>,
     },
     /// The gateway must end all its streams now, and exit.
     LeaseLost(LeaseLoss),
-}
-
-/// Why a swap has failed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Swap {
-    /// This is the owner now.
-    Lost(Option<Owner>),
-    /// The table is new, and cannot know yet who the owner is.
-    Restricted,
 }
 
 /// Why an ID is refused, or a cancel is not confirmed. The text is fit for a client.
@@ -127,12 +75,16 @@ pub enum Error {
     Cancelled,
     #[error("This request ID was used with another body.")]
     Conflict,
-    #[error("Too many of this tenant's request IDs are remembered. Try again later.")]
-    TooManyIds,
+    #[error("The answer to this request is no longer kept. Send it under a new ID.")]
+    Expired,
+    #[error("The ID table has no room for more of this tenant's answers. Try again later.")]
+    NoRoom,
     #[error("Too many of this tenant's cancels are remembered. Try again later.")]
     TooManyCancels,
     #[error("The ID table does not answer. Try again, or send the request without an ID.")]
     TableSilent,
+    #[error("The ID table is busy. Try again later.")]
+    TableSlow,
     #[error(
         "The ID table is new, and refuses request IDs for its first minute. Send the request \
          without an ID, or have an operator run `baton ids confirm --none-lost`."
@@ -143,11 +95,6 @@ pub enum Error {
          operator can end that with `baton ids confirm`."
     )]
     TableConfirmsNoCancel,
-    #[error(
-        "The gateways have two ID tables, so request IDs are refused and no cancel is confirmed. An \
-         operator must give every gateway the same --ids. This ends a minute after that."
-    )]
-    TwoTables,
     #[error("A gateway that may have this request does not answer.")]
     GatewaySilent,
     #[error(
@@ -164,4 +111,14 @@ pub enum LeaseLoss {
     RanOut,
     #[error("the ID table has ended this gateway's lease: it was retired, or another has its seat")]
     Ended,
+    #[error(
+        "--ids leads to another ID table than the one that gave this gateway its lease. If that one \
+         was discarded, start the gateway again"
+    )]
+    OtherTable,
+    #[error(
+        "a replica that --ids and --shards put in {expected} is in {found}: give every node the same \
+         --ids and --shards"
+    )]
+    OtherShard { expected: Shard, found: Shard },
 }

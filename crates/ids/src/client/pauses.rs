@@ -14,8 +14,6 @@ pub(super) struct Pauses {
     seen_at: Duration,
     /// When the earliest pause began that it may not have caught up with.
     began_at: Duration,
-    /// When the last such pause ended.
-    ended_at: Option<Duration>,
     /// For how much longer it must run, to have caught up.
     behind_for: Duration,
 }
@@ -26,17 +24,12 @@ impl Pauses {
         let seen_at = mem::replace(&mut self.seen_at, now);
         let gap = now.saturating_sub(seen_at);
         if gap > CATCHING_UP {
-            self.ended_at = Some(now).filter(|_| !seen_at.is_zero());
             (self.began_at, self.behind_for) =
                 (self.unread_since().unwrap_or(seen_at), CATCHING_UP);
         } else {
             self.behind_for = self.behind_for.saturating_sub(gap);
         }
         gap > PAUSE_MIN
-    }
-
-    pub(super) fn had_caught_up_by(&self, time: Duration) -> bool {
-        self.ended_at.is_none_or(|it| it + CATCHING_UP <= time)
     }
 
     /// Since when anything that is read now may have lain in its socket, if there has been a pause.

@@ -1,4 +1,4 @@
-//! A gateway's numbered commands to one table: batches, and sending them again.
+//! A gateway's numbered commands to one shard: batches, and sending them again.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,6 +19,13 @@ const BATCH_COMMANDS_MAX: usize = 1024;
 const BATCH_INTERVAL_PER_HOLD: Duration = Duration::from_micros(20);
 const BATCH_INTERVAL_MAX: Duration = Duration::from_millis(8);
 
+/// Shards divide commands, but not messages. So a gateway that has several gathers for longer.
+const SHARDED_BATCH_INTERVAL_MAX: Duration = Duration::from_millis(16);
+
+/// While so many commands of appends have no outcome, or so many bytes, further tokens wait and merge.
+const APPENDS_PENDING_MAX: usize = 128;
+const APPENDED_BYTES_PENDING_MAX: usize = 2 << 20;
+
 /// The interval while a cancel waits, which may take three commits.
 const CANCEL_INTERVAL_MAX: Duration = Duration::from_millis(2);
 
@@ -33,12 +40,20 @@ const DETOUR_AFTER: Duration = Duration::from_millis(60);
 /// A cancel cannot afford that twice. So after this long, a copy goes by a follower too.
 const COPY_AFTER: Duration = Duration::from_millis(25);
 
-/// With no answer for this long, or this many commands waiting, the table counts as silent.
+/// With no answer for this long, the table counts as silent.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
+
+/// With this many commands waiting, none is added that can be refused.
 const PENDING_MAX: usize = 8 * WINDOW;
 
 /// The table is far once every outcome has been late for this long. So one election is forgiven.
 const FAR_AFTER: Duration = Duration::from_millis(200);
+
+/// The least time from one batch to the next, for a gateway that holds so many IDs in all.
+pub(super) fn interval(holds: usize, shards: usize) -> Duration {
+    let most = if shards > 1 { SHARDED_BATCH_INTERVAL_MAX } else { BATCH_INTERVAL_MAX };
+    most.min(BATCH_INTERVAL_PER_HOLD * holds as u32)
+}
 
 /// How late the last outcomes were.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +71,9 @@ pub(super) struct Session<T> {
     pending: VecDeque<(Command, T, Duration)>,
     /// The number of the first of them.
     first: u64,
+    /// How many of them are appends, and their bytes.
+    appends: usize,
+    appended_bytes: usize,
     /// How many of them have been sent by `route`.
     sent: usize,
     route: Option<Route>,
@@ -63,6 +81,8 @@ pub(super) struct Session<T> {
     /// The least time from one batch to the next.
     interval: Duration,
     is_hurried: bool,
+    /// When it last had an outcome.
+    pub(super) answered_at: Duration,
     /// Since when it has waited without getting any outcome.
     waits_since: Duration,
     detour_at: Option<Duration>,
@@ -75,16 +95,19 @@ pub(super) struct Session<T> {
 }
 
 impl<T> Session<T> {
-    pub(super) fn new(table: TableId) -> Self {
+    pub(super) fn new(now: Duration, table: TableId) -> Self {
         Self {
             table,
             pending: VecDeque::new(),
             first: 0,
+            appends: 0,
+            appended_bytes: 0,
             sent: 0,
             route: None,
             sent_at: Duration::ZERO,
             interval: Duration::ZERO,
             is_hurried: false,
+            answered_at: now,
             waits_since: Duration::ZERO,
             detour_at: None,
             copy_at: None,
@@ -96,38 +119,54 @@ impl<T> Session<T> {
         }
     }
 
-    pub(super) fn submit(&mut self, now: Duration, command: Command, purpose: T) {
+    pub(super) fn next_number(&self) -> u64 {
+        self.first + self.pending.len() as u64
+    }
+
+    /// Returns the command's number.
+    pub(super) fn submit(&mut self, now: Duration, command: Command, purpose: T) -> u64 {
         if self.pending.is_empty() {
             self.begin_wait(now);
         }
-        self.is_hurried |= matches!(command, Command::Cancel(..));
+        match &command {
+            Command::Cancel { .. } => self.is_hurried = true,
+            Command::Append(appends) => {
+                self.appends += 1;
+                self.appended_bytes += appends.0.len();
+            }
+            _ => {}
+        }
         self.cancels.note_submitted(&command);
         self.pending.push_back((command, purpose, now));
+        self.next_number() - 1
     }
 
-    /// Sets the interval between batches for a gateway that holds so many IDs.
-    pub(super) fn pace_for(&mut self, holds: usize) {
-        self.interval = (BATCH_INTERVAL_PER_HOLD * holds as u32).min(BATCH_INTERVAL_MAX);
+    /// When its oldest command with no outcome was submitted.
+    pub(super) fn waiting_since(&self) -> Option<Duration> {
+        self.pending.front().map(|&(.., at)| at)
     }
 
-    /// Whether nothing should be submitted that can be refused or put off.
-    pub(super) fn is_silent(&self, now: Duration) -> bool {
+    pub(super) fn is_overflowing(&self) -> bool {
         self.pending.len() >= PENDING_MAX
-            || (!self.pending.is_empty() && now > self.waits_since + SILENT_AFTER)
+    }
+
+    /// Whether it has long had no outcome.
+    pub(super) fn is_silent(&self, now: Duration) -> bool {
+        !self.pending.is_empty() && now > self.waits_since + SILENT_AFTER
     }
 
     /// Whether another open would only be late, and make others so.
     pub(super) fn is_congested(&self, now: Duration) -> bool {
-        self.congestion.is_full(now, self.pending.len())
+        self.congestion.is_full(now, self.pending.len() - self.appends)
     }
 
-    /// Whether the table has answered nothing for as long as a new request may wait.
+    /// Whether the table has answered nothing for as long as a request may wait for one that is out of reach.
     pub(super) fn is_stalled(&self, now: Duration) -> bool {
         !self.pending.is_empty() && now >= self.waits_since + LATE_AFTER
     }
 
     pub(super) fn has_room_for_open(&self, now: Duration) -> bool {
-        self.has_room(now) && !self.is_congested(now)
+        self.pending.len() < WINDOW / 2 && !self.is_congested(now)
     }
 
     pub(super) fn has_room_for_cancel(&self, tenant: Tenant) -> bool {
@@ -136,11 +175,6 @@ impl<T> Session<T> {
 
     pub(super) fn is_far(&self) -> bool {
         self.lateness == Lateness::Far
-    }
-
-    /// Whether work that can wait may be submitted, without delaying that which cannot.
-    pub(super) fn has_room(&self, now: Duration) -> bool {
-        self.pending.len() < BATCH_COMMANDS_MAX && !self.is_silent(now)
     }
 
     /// Begins the wait for an answer. It begins again if this process has not been listening.
@@ -154,19 +188,32 @@ impl<T> Session<T> {
         self.detour_at.take_if(|at| self.sent > 0 && *at <= now).and(self.route)
     }
 
-    /// Returns the next batch to send by that route, if one is due.
-    pub(super) fn poll_batch(
-        &mut self,
-        now: Duration,
-        lease: LeaseId,
-        route: Option<Route>,
-    ) -> Option<Batch> {
+    /// Sets the way to the log, and the interval between batches. All goes again by a new route, and when it is overdue.
+    pub(super) fn set_route(&mut self, now: Duration, route: Option<Route>, interval: Duration) {
         let route = route.filter(|it| it.standing.leader != Leader::Unknown);
         if route != self.route {
             (self.route, self.sent, self.resend_after) = (route, 0, RESEND_AFTER_MIN);
         } else if self.sent > 0 && now >= self.resend_at {
             (self.sent, self.resend_after) = (0, (self.resend_after * 2).min(RESEND_AFTER_MAX));
         }
+        self.interval = interval;
+    }
+
+    /// Whether appends that were submitted now would leave now.
+    pub(super) fn takes_appends(&self, now: Duration) -> bool {
+        let appends_at = self.appends_at();
+        appends_at.is_some() && appends_at.into_iter().chain(self.send_at()).any(|at| at <= now)
+    }
+
+    fn appends_at(&self) -> Option<Duration> {
+        let has_room = self.appends < APPENDS_PENDING_MAX
+            && self.appended_bytes < APPENDED_BYTES_PENDING_MAX
+            && self.pending.len() < WINDOW;
+        self.route.filter(|_| has_room).map(|_| self.sent_at + self.interval)
+    }
+
+    /// Returns the next batch to send, if one is due. `time` is the latest that the table's may be.
+    pub(super) fn poll_batch(&mut self, now: Duration, lease: LeaseId, time: Option<Duration>) -> Option<Batch> {
         // Batches of one instant leave in one write.
         if now < self.send_at()? && now != self.sent_at {
             return None;
@@ -176,27 +223,28 @@ impl<T> Session<T> {
         }
         let places = self.sent..self.sent + self.unsent().min(BATCH_COMMANDS_MAX);
         (self.sent, self.sent_at, self.is_hurried) = (places.end, now, false);
-        Some(self.batch(now, lease, places))
+        Some(self.batch(now, lease, time, places))
     }
 
     /// Returns what it has sent, once in each wait, if a cancel is waiting. The leader drops copies.
-    pub(super) fn poll_copy(&mut self, now: Duration, lease: LeaseId) -> Option<Batch> {
+    pub(super) fn poll_copy(&mut self, now: Duration, lease: LeaseId, time: Option<Duration>) -> Option<Batch> {
         self.copy_due_at().filter(|&at| at <= now)?;
         self.copy_at = None;
-        self.has_room_for_open(now).then(|| self.batch(now, lease, 0..self.sent))
+        let is_small = self.sent < BATCH_COMMANDS_MAX && !self.is_congested(now);
+        is_small.then(|| self.batch(now, lease, time, 0..self.sent))
     }
 
     fn copy_due_at(&self) -> Option<Duration> {
         self.copy_at.filter(|_| self.sent > 0 && !self.cancels.is_empty() && !self.is_hurried)
     }
 
-    fn batch(&self, now: Duration, lease: LeaseId, places: Range<usize>) -> Batch {
+    fn batch(&self, now: Duration, lease: LeaseId, sent_at: Option<Duration>, places: Range<usize>) -> Batch {
         let first = self.first + places.start as u64;
         let commands = self.pending.range(places);
         let commands = Vec::from_iter(
             commands.map(|(command, _, at)| as_sent_after(command, now.saturating_sub(*at))),
         );
-        Batch { lease, acknowledged: self.first, first, commands, sent_at: None }
+        Batch { lease, acknowledged: self.first, first, commands, sent_at }
     }
 
     fn unsent(&self) -> usize {
@@ -212,19 +260,21 @@ impl<T> Session<T> {
         }
     }
 
-    pub(super) fn wake_at(&self) -> Option<Duration> {
+    pub(super) fn wake_at(&self, has_appends: bool) -> Option<Duration> {
         let overdue_at =
             self.detour_at.into_iter().chain([self.resend_at]).filter(|_| self.sent > 0);
-        overdue_at.chain(self.send_at()).chain(self.copy_due_at()).min()
+        let appends_at = self.appends_at().filter(|_| has_appends);
+        overdue_at.chain(appends_at).chain(self.send_at()).chain(self.copy_due_at()).min()
     }
 
     /// Pairs outcomes with their commands. Those that it has had before are skipped, and so are those
-    /// after a gap, which will come again.
+    /// after a gap, which will come again. If they were not `is_queued`, their wait was for disks or distance.
     pub(super) fn handle_outcomes(
         &mut self,
         now: Duration,
         first: u64,
         outcomes: Vec<Outcome>,
+        is_queued: bool,
     ) -> Vec<(Command, T, Outcome)> {
         let Some(known) = self.first.checked_sub(first) else { return Vec::new() };
         let outcomes = outcomes.into_iter().skip(known as usize);
@@ -232,7 +282,8 @@ impl<T> Session<T> {
         if count > 0 {
             let (.., submitted_at) = self.pending[count - 1];
             let wait = now.saturating_sub(submitted_at);
-            self.congestion.observe(now, self.pending.len(), count, wait);
+            let queued_for = if is_queued { wait } else { Duration::ZERO };
+            self.congestion.observe(now, self.pending.len() - self.appends, count, queued_for);
             self.cancels.observe(now, self.pending.range(..count).map(|(it, ..)| it), wait);
             self.lateness = match self.lateness {
                 _ if now <= submitted_at + LATE_AFTER => Lateness::Prompt,
@@ -241,15 +292,18 @@ impl<T> Session<T> {
                 same => same,
             };
             (self.first, self.sent) = (self.first + count as u64, self.sent.saturating_sub(count));
+            self.answered_at = now;
             self.begin_wait(now);
             (self.resend_at, self.resend_after) = (now + RESEND_AFTER_MIN, RESEND_AFTER_MIN);
         }
+        for (command, ..) in self.pending.range(..count) {
+            if let Command::Append(appends) = command {
+                self.appends -= 1;
+                self.appended_bytes -= appends.0.len();
+            }
+        }
         let answered = self.pending.drain(..count).zip(outcomes);
         answered.map(|((command, purpose, _), outcome)| (command, purpose, outcome)).collect()
-    }
-
-    pub(super) fn into_pending(self) -> impl Iterator<Item = (Command, T)> {
-        self.pending.into_iter().map(|(command, purpose, _)| (command, purpose))
     }
 }
 

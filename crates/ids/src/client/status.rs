@@ -1,144 +1,145 @@
-//! What a gateway can learn of the table and of the other gateways.
+//! What a gateway can learn of its lease, and of the table's state.
 
 use std::time::Duration;
 
-use baton_protocol::table::{LeaseId, Lessee, Restrictions, Sighting, TableId};
+use baton_protocol::RequestKey;
+use baton_protocol::table::{LeaseId, Restrictions, TableId, TableTime};
 
 use super::lease::Stage;
 use super::session::Session;
-use super::{Client, Error, Maker};
-use crate::Grace;
+use super::shard::ShardClient;
+use super::{Client, Error};
 
+/// A table that leaves a command unanswered for longer is not committing, for whatever cause.
+const COMMIT_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// The lease. A gateway has one in each shard, and stops at the earliest.
 impl Client {
     pub fn lease(&self) -> LeaseId {
         self.id
     }
 
-    pub fn maker(&self) -> Maker {
-        self.made_up.maker.clone()
-    }
-
-    /// Which sampled answers this gateway must keep past their minute.
-    pub fn grace(&self) -> Grace {
-        self.grace
-    }
-
     /// Whether it has a lease, and so may serve.
     pub fn is_ready(&self) -> bool {
-        self.lease.stage == Stage::Serving && self.lease.stop_at().is_some()
+        self.shards.iter().all(ShardClient::is_ready)
     }
 
-    /// The table that it has restored its records to, and renewed its lease in.
+    /// Whether the lease is over, so that there is nothing left to wait for.
+    pub fn has_released(&self) -> bool {
+        self.shards.iter().all(|it| it.lease.is_over())
+    }
+
+    /// No write to a client may begin at or after this time. None before the first lease.
+    pub fn write_until(&self) -> Option<Duration> {
+        self.shards.iter().filter_map(|it| it.lease.write_until()).min()
+    }
+
+    /// How long until the gateway must end its streams, if no renewal is acknowledged.
+    pub fn lease_left(&self, now: Duration) -> Option<Duration> {
+        self.shards.iter().filter_map(|it| it.lease.stop_at()).min().map(|at| at.saturating_sub(now))
+    }
+}
+
+/// The table.
+impl Client {
+    /// How many replicas all shards have.
+    pub fn replicas(&self) -> usize {
+        self.replicas_per_shard * self.shards.len()
+    }
+
+    /// Token limits use so many, which are those of the first shard.
+    pub fn replicas_per_shard(&self) -> usize {
+        self.replicas_per_shard
+    }
+
+    /// The first shard's table, once the gateway has renewed its lease there.
     pub fn table(&self) -> Option<TableId> {
-        self.lease.restrictions.and(self.session.as_ref()).map(|it| it.table)
+        self.shards[0].lease.restrictions.and(self.shards[0].table())
     }
 
     /// Whether it has a table, and no replica of that answers at this place in its list.
     pub fn lacks_replica(&self, ordinal: usize) -> bool {
-        self.table().is_some_and(|table| self.links.table_of(ordinal) != Some(table))
+        let (shard, ordinal) = self.locate(ordinal);
+        let shard = &self.shards[shard];
+        shard.table().is_some_and(|table| shard.links.table_of(ordinal) != Some(table))
     }
 
-    /// What it tells another gateway of its table.
-    pub fn sighting(&self, now: Duration) -> Option<Sighting> {
-        let renewed_ago = now.saturating_sub(self.lease.renewed_at()?);
-        Some(Sighting { table: self.table()?, renewed_ago })
+    /// The date for a hint to a replica of the first shard.
+    pub fn date_for(&self, now: Duration) -> Option<TableTime> {
+        self.shards[0].date(now)
     }
 
-    /// Notes what another gateway has answered to a question that left at `asked_at`.
-    ///
-    /// Returns whether that one is stranded with another table. IDs are then refused until a minute after
-    /// the last such answer, so it must be asked again within a second.
-    pub fn handle_sighting(
-        &mut self,
-        asked_at: Duration,
-        gateway: LeaseId,
-        sighting: Sighting,
-    ) -> bool {
-        self.rivals.hear(asked_at, sighting);
-        let is_stranded = !self.rivals.has_joined(sighting.table) && !self.roster.has(gateway);
-        if is_stranded {
-            self.rivals.note_stranded(asked_at, gateway, sighting.table);
-            self.lease.hurry();
-        } else {
-            self.rivals.note_restored(gateway);
-        }
-        is_stranded
+    /// The age of such a hint. Zero if it cannot be known.
+    pub fn age_of(&self, now: Duration, date: Option<TableTime>) -> Duration {
+        self.shards[0].age_of(now, date)
     }
 
-    /// False once the table has left a command unanswered for a second.
-    pub fn is_answering(&self, now: Duration) -> bool {
-        !self.lease.is_over() && self.session.as_ref().is_some_and(|it| !it.is_silent(now))
+    /// Whether the gateway reaches a majority of the ID's shard, however slowly that commits. It stays so
+    /// through an election.
+    pub fn is_in_reach(&self, now: Duration, key: RequestKey) -> bool {
+        self.shard(key).is_in_reach(now)
     }
 
-    /// Whether it has since been out of touch for so long that other gateways' IDs could come and go.
-    pub fn has_been_away_since(&self, time: Duration) -> bool {
-        self.returned_at > time + crate::MEMORY
+    pub fn reaches_all_shards(&self, now: Duration) -> bool {
+        self.shards.iter().all(|it| it.is_in_reach(now))
     }
 
-    /// The gateways that have lately renewed their leases, whether or not they are listed as members.
-    pub fn gateways(&self) -> impl Iterator<Item = &Lessee> {
-        self.roster.present()
+    /// Whether the ID's shard is in reach, and has left no command of this gateway's waiting for long.
+    pub fn is_committing(&self, now: Duration, key: RequestKey) -> bool {
+        let shard = self.shard(key);
+        let waiting_since = shard.session.as_ref().and_then(Session::waiting_since);
+        waiting_since.is_none_or(|at| now < at + COMMIT_TIME_MAX) && shard.is_in_reach(now)
     }
 
-    /// That gateway has called this one. It may be too new for the table's last list.
-    pub fn note_gateway(&mut self, now: Duration, gateway: LeaseId) {
-        self.roster.meet(now, gateway);
+    /// When the ID's shard last answered a command of this gateway's. It renews its lease every second.
+    pub fn committed_at(&self, key: RequestKey) -> Duration {
+        self.shard(key).session.as_ref().map_or(Duration::ZERO, |it| it.answered_at)
     }
 
-    /// Whether a table has since been lost with a gateway that this one knew, while this one was paused or had only just woken.
-    pub fn has_slept_through_a_loss_since(&self, time: Duration) -> bool {
-        self.overslept_at > time && self.roster.has_lost_a_known_one_since(time)
-    }
-
-    /// Whether a table may since have been lost with a gateway that has not come back.
-    pub fn has_lost_a_gateway_since(&self, time: Duration) -> bool {
-        self.roster.has_lost_any_since(time)
-    }
-
-    /// Makes that answer exact by the time that the next command has its outcome.
-    pub fn look_for_lost_gateways(&mut self, now: Duration) {
-        if self.is_ready() && self.roster.take_refresh(now) {
-            self.lease.insist();
-            self.keep_lease(now);
-        }
-    }
-
-    /// Whether a command that was sent now would be answered, as far as the last heartbeats show.
-    pub fn reaches_a_leader(&self, now: Duration) -> bool {
-        let is_led = |it: &Session<_>| self.links.hears_of_a_leader(now, it.table);
-        self.is_answering(now) && self.session.as_ref().is_some_and(is_led)
-    }
-
-    /// Whether the table has answered a command that was sent since then. If not, one is sent.
-    pub fn has_answered_since(&mut self, now: Duration, since: Duration) -> bool {
-        let has_answered = self.lease.renewed_at() >= Some(since);
-        if !has_answered && now >= since {
-            self.lease.hurry();
-        }
-        has_answered
-    }
-
-    /// Whether the table has answered nothing for as long as a new request may wait.
-    pub fn is_stalled(&self, now: Duration) -> bool {
-        self.session.as_ref().is_some_and(|it| it.is_stalled(now))
-    }
-
-    /// Whether the table keeps answering too late to open an ID in time, and its distance is the cause.
-    /// One that is only busy is as late for every gateway.
+    /// Whether a shard keeps answering late, and its distance is the cause. One that is only busy is as
+    /// late for every gateway.
     pub fn is_far(&self) -> bool {
-        self.session.as_ref().is_some_and(Session::is_far) && !self.links.is_near_a_majority()
+        let is_far = |it: &ShardClient| it.session.as_ref().is_some_and(Session::is_far);
+        self.shards.iter().any(|it| is_far(it) && !it.links.is_near_a_majority())
     }
 
-    /// Why requests that bring an ID are refused just now.
+    /// Why requests that bring an ID are refused just now, by some shard.
     pub fn refusal(&self, now: Duration) -> Option<Error> {
-        self.hindrance(now, |it| it.refuses_ids_for, Error::TableRefusesIds)
-            .or_else(|| self.rivals.may_know_ids(now).then_some(Error::TwoTables))
+        let restriction = |it: Restrictions| it.refuses_ids_for;
+        self.shards.iter().find_map(|it| it.hindrance(now, restriction, Error::TableRefusesIds))
     }
 
-    /// Why no cancel is confirmed just now.
+    /// Why some shard confirms no cancel just now.
     pub fn cancel_refusal(&self, now: Duration) -> Option<Error> {
-        self.hindrance(now, |it| it.confirms_no_cancel_for, Error::TableConfirmsNoCancel)
-            .or_else(|| self.rivals.has_second_table(now).then_some(Error::TwoTables))
+        let (restriction, error) =
+            (|it: Restrictions| it.confirms_no_cancel_for, Error::TableConfirmsNoCancel);
+        self.shards.iter().find_map(|it| it.hindrance(now, restriction, error))
+    }
+}
+
+impl ShardClient {
+    pub(super) fn is_ready(&self) -> bool {
+        self.lease.stage == Stage::Serving && self.lease.stop_at().is_some()
+    }
+
+    /// Heartbeats prove that it reaches a majority, and so do outcomes that come by any one replica.
+    pub(super) fn is_in_reach(&self, now: Duration) -> bool {
+        self.session.as_ref().filter(|_| !self.lease.is_over()).is_some_and(|it| {
+            (!it.is_stalled(now) && self.links.hears_of_a_leader(now, it.table))
+                || self.links.reaches_a_majority(now, it.table)
+        })
+    }
+
+    /// Whether a command is worth sending. It is for a second after the table has gone out of reach.
+    pub(super) fn is_answering(&self, now: Duration) -> bool {
+        self.session.as_ref().filter(|_| !self.lease.is_over()).is_some_and(|it| {
+            !it.is_overflowing() && (!it.is_silent(now) || self.is_in_reach(now))
+        })
+    }
+
+    /// Why a request is refused that can wait no longer.
+    pub(super) fn lateness(&self, now: Duration) -> Error {
+        if self.is_in_reach(now) { Error::TableSlow } else { Error::TableSilent }
     }
 
     fn hindrance(

@@ -4,15 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
-use baton_protocol::table::{FirstStream, Id, Version};
+use baton_protocol::table::Id;
 
-use super::output::{CancelId, Error, LookupId};
+use super::output::{CancelId, Error};
 
-/// How long a request waits for the table. It outlasts a change of leader, and leaves time for a refusal
-/// to reach its client within 150 ms.
-const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
+/// How long a request waits for a table that is out of reach. It outlasts a change of leader, and leaves
+/// time for a refusal to reach its client within 150 ms.
+pub(super) const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
 
-/// How long a cancel does. It leaves half of the promised 200 ms to queues and the network.
+/// From then on, it sees this often whether the table is still in reach.
+const REACH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// How long it waits for a table that is in reach. Its first token is due within 5 s.
+const SLOW_OPEN_WAIT_MAX: Duration = Duration::from_secs(4);
+
+/// How long a cancel waits. It leaves half of the promised 200 ms to queues and the network.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// The same once the table has answered that another gateway has the request. Telling that one, and
@@ -34,11 +40,8 @@ pub(super) struct WaitId(pub(super) u64);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Question {
-    Open(RequestKey, Option<FirstStream>),
-    /// The first swap of a made-up ID, which has won whatever the table says.
-    FirstSwap(RequestKey, Version),
+    Open(RequestKey),
     Cancel(CancelId, Id),
-    Lookup(LookupId),
 }
 
 #[derive(Clone, Debug)]
@@ -47,8 +50,9 @@ pub(super) struct Wait {
     pub(super) since: Duration,
     /// None while it has been asked.
     pub(super) ask_at: Option<Duration>,
-    pub(super) pass_on_at: Option<Duration>,
-    /// Why it fails, if its deadline comes now.
+    /// When a cancel is to be passed on, or an open is to see whether the table is in reach.
+    pub(super) check_at: Option<Duration>,
+    /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,
     /// How long the table took to say that it waits for a gateway.
     pub(super) answered_after: Option<Duration>,
@@ -56,12 +60,15 @@ pub(super) struct Wait {
 
 impl Wait {
     pub(super) fn new(since: Duration, question: Question) -> Self {
-        let pass_on_at = matches!(question, Question::Cancel(..)).then(|| since + PASS_ON_AFTER);
+        let check_after = match question {
+            Question::Open(_) => REQUEST_WAIT_MAX,
+            Question::Cancel(..) => PASS_ON_AFTER,
+        };
         Self {
             question,
             since,
             ask_at: None,
-            pass_on_at,
+            check_at: Some(since + check_after),
             error: Error::TableSilent,
             answered_after: None,
         }
@@ -74,13 +81,18 @@ impl Wait {
                     + HOLDER_WAIT_MAX.min(HOLDER_WAIT_MIN + self.answered_after.unwrap_or_default())
             }
             (Question::Cancel(..), _) => self.since + CANCEL_WAIT_MAX,
-            _ => self.since + REQUEST_WAIT_MAX,
+            (Question::Open(_), _) => self.since + SLOW_OPEN_WAIT_MAX,
         }
+    }
+
+    pub(super) fn check_later(&mut self, now: Duration) {
+        self.check_at = Some(now + REACH_CHECK_INTERVAL);
     }
 
     /// Asks again after half as long as it has waited, so about ten times in all.
     pub(super) fn ask_later(&mut self, now: Duration) {
-        self.ask_at = Some(now + (now.saturating_sub(self.since) / 2).max(ASK_AGAIN_AFTER_MIN));
+        let after = now.saturating_sub(self.since) / 2;
+        self.ask_at = Some(now + after.clamp(ASK_AGAIN_AFTER_MIN, REQUEST_WAIT_MAX / 2));
     }
 
     /// The same, unless another body's holder has had time enough to close. Says whether it will ask.
@@ -92,7 +104,7 @@ impl Wait {
     }
 
     fn due_at(&self) -> Duration {
-        self.ask_at.into_iter().chain(self.pass_on_at).fold(self.deadline(), Duration::min)
+        self.ask_at.into_iter().chain(self.check_at).fold(self.deadline(), Duration::min)
     }
 }
 
@@ -123,11 +135,6 @@ impl Waits {
     /// After a pause, a wait may be over before it has been given up.
     pub(super) fn goes_on(&self, now: Duration, id: WaitId) -> bool {
         self.waits.get(&id).is_some_and(|it| now < it.deadline())
-    }
-
-    /// Whether it is an open that does not know its ID's first stream.
-    pub(super) fn lacks_a_stream(&self, id: WaitId) -> bool {
-        self.waits.get(&id).is_some_and(|it| matches!(it.question, Question::Open(_, None)))
     }
 
     pub(super) fn pop_due(&mut self, now: Duration) -> Option<(WaitId, Wait)> {

@@ -4,7 +4,6 @@
 //! leader, and replies when that comes back in the log. Nothing here needs to last. Whoever gets no
 //! answer asks again.
 
-mod last_entry;
 mod queue;
 
 use std::collections::BTreeMap;
@@ -12,21 +11,24 @@ use std::mem;
 use std::time::Duration;
 
 use baton_protocol::CallerId;
-use baton_protocol::table::{Call, Leader, LeaseId, Proposal, Reply, Standing, TableId, TableTime};
+use baton_protocol::table::{Batch, Call, Command, Leader, LeaseId, Proposal, Reply, Standing, TableId, TableTime};
 
-use self::last_entry::LastEntry;
 use self::queue::{Queue, end_of, skip_to};
-use crate::Forecasts;
-use crate::table::{Entry, Gap, Notice, Settings, Table, UnknownRules};
+use crate::{Forecasts, READS_PER_CALL_MAX};
+use crate::table::{Entry, Notice, Planted, Settings, Table, UnknownRules};
 
 /// After this long with no entry, a leader that is awake writes one, so that table time passes.
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(50);
 
-/// An entry takes no more than this from a lease, so that a leader's pause ends none.
+/// An entry moves table time on by no more than this, so that a leader's pause ends no lease or answer.
 const ELAPSED_MAX: Duration = Duration::from_millis(100);
 
 /// In a second, a replica passes on at most so many cancels to gateways that may not have their IDs.
 const GUESSES_PER_SECOND_MAX: usize = 50_000;
+
+/// The most bytes of one answer in a reply, and of all of them.
+const PIECE_BYTES_MAX: usize = 64 << 10;
+const READ_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -40,9 +42,8 @@ pub struct Service {
     settings: Settings,
     /// Those of the last entry that it has applied.
     applied_rules: u32,
-    last_entry: LastEntry,
-    /// The time at which that entry left the table.
-    applied_until: Option<TableTime>,
+    /// How large a table the disks can hold.
+    disk_room_bytes: u64,
     standing: Option<Standing>,
     lead: Option<Lead>,
     gateways: BTreeMap<LeaseId, GatewayLink>,
@@ -52,6 +53,7 @@ pub struct Service {
     /// The second for which those are left.
     second: u64,
     pub(crate) forecasts: Forecasts,
+    pub(crate) planted: Planted,
     outputs: Vec<Output>,
 }
 
@@ -62,8 +64,6 @@ struct Lead {
     /// Table time has been counted up to then. It starts at the election, after all earlier entries
     /// were written, so no time is counted twice.
     counted_until: Duration,
-    /// From the last entry of another leader to the election. None once it has written an entry.
-    interregnum: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -78,8 +78,7 @@ impl Service {
         Self {
             settings,
             applied_rules: settings.rules,
-            last_entry: LastEntry::default(),
-            applied_until: None,
+            disk_room_bytes: u64::MAX,
             standing: None,
             lead: None,
             gateways: BTreeMap::new(),
@@ -87,6 +86,7 @@ impl Service {
             guesses_left: GUESSES_PER_SECOND_MAX,
             second: 0,
             forecasts: Forecasts::default(),
+            planted: Planted::default(),
             outputs: Vec::new(),
         }
     }
@@ -95,6 +95,11 @@ impl Service {
     /// earlier release, so they rise only if they are `known_to_all`.
     pub fn set_rules(&mut self, rules: u32, known_to_all: bool) {
         self.settings.rules = if known_to_all { rules } else { rules.min(self.applied_rules) };
+    }
+
+    /// Notes how large a table the disks can hold and still compact. Its entries give no more room than that.
+    pub fn set_disk_room(&mut self, bytes: u64) {
+        self.disk_room_bytes = bytes;
     }
 
     /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
@@ -111,7 +116,6 @@ impl Service {
         self.lead = leads.then(|| Lead {
             queue: Queue::default(),
             counted_until: now,
-            interregnum: Some(Duration::ZERO),
         });
         for link in self.gateways.values_mut() {
             if earlier.map(|it| it.table) != standing.map(|it| it.table) {
@@ -132,14 +136,10 @@ impl Service {
             Call::Propose(id, proposal) => self.handle_proposal(caller, id, proposal, table),
             Call::PassOnCancel(id, made_at) => {
                 let mut notices = Vec::new();
-                let is_told = |it: &Table| {
-                    it.tell_holders(id, made_at, &mut notices) || it.has_confirmed_cancel(id.key)
-                };
-                if !table.is_some_and(is_told) {
-                    // This replica may be behind, or of a lost table, and not know the holder.
-                    let maker = id.made_up.map(|it| it.lease);
-                    let others = self.gateways.keys().copied().take(self.guesses_left);
-                    let told = others.filter(|&it| Some(it) != maker).chain(maker);
+                if !table.is_some_and(|it| it.pass_on_cancel(id, made_at, &mut notices)) {
+                    // This replica may be behind, and not know the holder.
+                    let all = self.gateways.keys().copied().take(self.guesses_left);
+                    let told = all.filter(|_| id.unlogged.is_none()).chain(id.unlogged);
                     notices
                         .extend(told.map(|it| Notice::Gateway(it, Reply::Cancelled(id, made_at))));
                     self.guesses_left = self.guesses_left.saturating_sub(notices.len());
@@ -148,20 +148,18 @@ impl Service {
             }
             Call::LookUp(keys) => {
                 let is_cancelled = |key| table.is_some_and(|it| it.is_cancelled(key));
-                let answers = keys.iter().map(|&(number, key)| (number, is_cancelled(key)));
+                let cancelled = keys.iter().map(|&(it, key)| (it, is_cancelled(key))).collect();
                 let lone = keys.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() == 1);
-                let begun = lone.filter_map(|it| Some((it[0].0, table?.begun(it[0].1)?)));
-                let is_sampled = |&key: &_| table.is_some_and(|it| it.has_a_sampled_answer(key));
-                let sampled = keys.iter().map(|&(_, key)| key).filter(is_sampled);
-                self.reply(
-                    caller,
-                    Reply::LookedUp(
-                        answers.collect(),
-                        table.map(Table::time),
-                        Some(begun.collect()),
-                        Some(sampled.collect()),
-                    ),
-                );
+                let begun = lone.filter_map(|it| Some((it[0].0, table?.begun(it[0].1)?))).collect();
+                let as_of = table.map(Table::time);
+                self.reply(caller, Reply::LookedUp { cancelled, as_of, begun });
+            }
+            Call::Read(id, reads) => {
+                let Some(table) = table.filter(|it| it.id() == id) else { return };
+                let bytes_max = PIECE_BYTES_MAX.min(READ_BYTES_MAX / reads.len().max(1));
+                let reads = reads.into_iter().take(READS_PER_CALL_MAX);
+                let pieces = reads.filter_map(|it| table.read(it, bytes_max));
+                self.reply(caller, Reply::Read(pieces.collect()));
             }
             Call::Forecast { gateway, tenant, number, forecast, made_at } => {
                 let others =
@@ -192,11 +190,12 @@ impl Service {
                 }
                 if let Some((first, outcomes)) = table.and_then(|it| it.outcomes_of(batch)) {
                     let next = first + outcomes.len() as u64;
-                    self.reply(caller, Reply::Applied { table: id, first, outcomes });
+                    self.reply(caller, Reply::Applied { table: id, first, outcomes, is_behind: false });
                     if !skip_to(batch, next) {
                         return;
                     }
                 }
+                table.into_iter().for_each(|it| self.pass_on_cancels(batch, it));
             }
             Proposal::Order(number, _) => _ = self.operators.insert(caller, *number),
             Proposal::Acquire { .. } => {}
@@ -206,6 +205,20 @@ impl Service {
             Leader::Other => self.outputs.push(Output::Forward(proposal)),
             Leader::Unknown => {}
         }
+    }
+
+    /// Tells holders of the cancels that clients wait for, so that their streams end before any disk has them.
+    fn pass_on_cancels(&mut self, batch: &Batch, table: &Table) {
+        let mut notices = Vec::new();
+        for command in &batch.commands {
+            if let Command::Cancel { id, number: Some(_), late_by } = *command
+                && let Some(sent_at) = batch.sent_at
+            {
+                let time = sent_at.saturating_sub(late_by.unwrap_or_default());
+                table.pass_on_cancel(id, Some(TableTime { table: table.id(), time }), &mut notices);
+            }
+        }
+        self.deliver(notices);
     }
 
     /// Queues a proposal from a follower of the same table. It is dropped unless this replica leads.
@@ -221,41 +234,18 @@ impl Service {
         self.forecasts.handle_hang_up(caller);
     }
 
-    /// Lets a new leader's first entry count the time since the last one in its log. `unapplied` are
-    /// those that `table` lacks, and had all come by `logged_by`.
-    pub fn count_interregnum(
-        &mut self,
-        logged_by: Duration,
-        table: &Table,
-        unapplied: impl IntoIterator<Item = Entry>,
-    ) {
-        let mut last = self.last_entry_of(table);
-        if let Some(Lead { counted_until, interregnum: Some(interregnum), .. }) = &mut self.lead {
-            unapplied.into_iter().for_each(|it| last.follow(logged_by, &it));
-            *interregnum = last.age(*counted_until);
-        }
-    }
-
-    /// Nothing is known of it if the table has been copied since.
-    fn last_entry_of(&self, table: &Table) -> LastEntry {
-        if self.applied_until == Some(table.time()) {
-            self.last_entry
-        } else {
-            LastEntry::default()
-        }
-    }
-
     /// Returns the next entry for the log, if this replica leads and one is due.
     pub fn propose(&mut self, now: Duration) -> Option<Entry> {
-        let Lead { queue, counted_until, interregnum } = self.lead.as_mut()?;
+        let Lead { queue, counted_until } = self.lead.as_mut()?;
         let elapsed = now.saturating_sub(*counted_until);
         if !queue.is_ready() && elapsed < ENTRY_INTERVAL_MAX {
             return None;
         }
         *counted_until += elapsed;
-        let gap = interregnum.take().map_or(Gap::Exactly(elapsed), |it| Gap::AtLeast(it + elapsed));
-        let (settings, proposals) = (self.settings, queue.take());
-        Some(Entry { elapsed: elapsed.min(ELAPSED_MAX), settings, proposals, gap: Some(gap) })
+        let room_bytes = self.settings.room_bytes.min(self.disk_room_bytes);
+        let (settings, proposals) = (Settings { room_bytes, ..self.settings }, queue.take());
+        let is_behind = !queue.is_empty();
+        Some(Entry { elapsed: elapsed.min(ELAPSED_MAX), settings, proposals, is_behind })
     }
 
     pub fn has_proposals(&self) -> bool {
@@ -267,10 +257,9 @@ impl Service {
         self.lead.as_ref().map(|it| it.counted_until + ENTRY_INTERVAL_MAX)
     }
 
-    /// Applies a committed entry that had come by `logged_by`, and answers those who wait for it here.
+    /// Applies a committed entry, and answers those who wait for it here.
     pub fn apply(
         &mut self,
-        logged_by: Duration,
         table: &mut Table,
         entry: Entry,
     ) -> Result<(), UnknownRules> {
@@ -279,10 +268,8 @@ impl Service {
         }
         self.applied_rules = entry.settings.rules;
         let mut notices = Vec::new();
-        self.last_entry = self.last_entry_of(table);
-        self.last_entry.follow(logged_by, &entry);
+        table.planted = self.planted;
         table.apply(entry, &mut notices)?;
-        self.applied_until = Some(table.time());
         self.deliver(notices);
         Ok(())
     }

@@ -3,18 +3,19 @@
 //! A gateway that hears nothing sends all of its commands again, and every gateway does so at the same
 //! moment. If those copies went into the log, they would make the delay that caused them longer.
 //!
-//! Cancels, renewals and running streams' swaps go first, each with its gateway's earlier commands.
+//! Cancels and renewals go first, then appends, and then the rest. Each goes with its gateway's earlier commands.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
 
 use baton_protocol::table::{Batch, Command, LeaseId, Proposal};
 
+/// Appends count as one more command for each so many of their bytes, which take as long to apply.
+const APPENDED_BYTES_PER_COMMAND: usize = 256;
+
 /// An entry takes no further proposal once it has this many commands.
 const ENTRY_COMMANDS: usize = 2048;
-
-/// Urgent proposals overtake others only in so much of an entry, so that a flood of them starves nobody.
-const URGENT_COMMANDS: usize = ENTRY_COMMANDS / 2;
 
 /// Heartbeats share their links and their thread with entries, so only this much may be ahead of them.
 const UNAPPLIED_COMMANDS_MAX: usize = 2 * ENTRY_COMMANDS;
@@ -22,15 +23,41 @@ const UNAPPLIED_COMMANDS_MAX: usize = 2 * ENTRY_COMMANDS;
 /// While this many commands wait for the log, further proposals are dropped.
 const WAITING_COMMANDS_MAX: usize = 1 << 18;
 
+/// The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Cancel,
+    Append,
+    Other,
+}
+
+impl Urgency {
+    fn of(command: &Command) -> Self {
+        match command {
+            Command::Cancel { .. } | Command::Renew(_) => Self::Cancel,
+            Command::Append(_) => Self::Append,
+            _ => Self::Other,
+        }
+    }
+
+    /// It overtakes others only until an entry has so many commands, so that a flood starves nobody.
+    fn overtakes_until(self) -> usize {
+        match self {
+            Self::Cancel => ENTRY_COMMANDS / 2,
+            Self::Append => ENTRY_COMMANDS / 8 * 7,
+            Self::Other => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queue {
     /// By the order of their arrival.
     waiting: BTreeMap<u64, Proposal>,
     arrivals: u64,
-    /// Those of them that go first.
-    urgent: BTreeSet<u64>,
-    /// The other batches.
-    ordinary: BTreeSet<(LeaseId, u64)>,
+    /// The batches among them, by the most urgent command in each or in a later one of its lease.
+    by_urgency: BTreeSet<(Urgency, u64)>,
+    by_lease: BTreeSet<(LeaseId, Urgency, u64)>,
     waiting_commands: usize,
     /// In entries that it has written.
     unapplied_commands: usize,
@@ -53,16 +80,27 @@ impl Queue {
                 return;
             }
             taken.end = end_of(batch);
-            self.ordinary.insert((batch.lease, self.arrivals));
-            if batch.commands.iter().any(is_urgent) {
-                let its =
-                    self.ordinary.extract_if((batch.lease, 0)..=(batch.lease, u64::MAX), |_| true);
-                self.urgent.extend(its.map(|(_, arrival)| arrival));
-            }
+            let urgency = batch.commands.iter().map(Urgency::of).min().unwrap_or(Urgency::Other);
+            self.rank(batch.lease, urgency);
         }
         self.waiting_commands += commands_in(&proposal);
         self.waiting.insert(self.arrivals, proposal);
         self.arrivals += 1;
+    }
+
+    /// Notes the batch that is arriving, and makes its lease's earlier ones as urgent.
+    fn rank(&mut self, lease: LeaseId, urgency: Urgency) {
+        let later = (Excluded((lease, urgency, u64::MAX)), Included((lease, Urgency::Other, u64::MAX)));
+        let raised = Vec::from_iter(self.by_lease.extract_if(later, |_| true));
+        for (_, earlier, arrival) in raised.into_iter().chain([(lease, urgency, self.arrivals)]) {
+            self.by_urgency.remove(&(earlier, arrival));
+            self.by_urgency.insert((urgency, arrival));
+            self.by_lease.insert((lease, urgency, arrival));
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
     }
 
     /// Whether [`Self::take`] would give anything.
@@ -75,7 +113,7 @@ impl Queue {
         let (mut proposals, mut commands) = (Vec::new(), 0);
         while commands < ENTRY_COMMANDS
             && self.is_ready()
-            && let Some(proposal) = self.pop(commands < URGENT_COMMANDS)
+            && let Some(proposal) = self.pop(commands)
         {
             commands += commands_in(&proposal);
             proposals.push(proposal);
@@ -85,14 +123,18 @@ impl Queue {
         proposals
     }
 
-    /// Takes the oldest that is urgent, if one `may_overtake`, or else the oldest of all.
-    fn pop(&mut self, may_overtake: bool) -> Option<Proposal> {
-        let urgent = self.urgent.first().filter(|_| may_overtake);
-        let arrival = *urgent.or(self.waiting.keys().next())?;
+    /// Takes the next proposal for an entry that has so many commands.
+    fn pop(&mut self, commands: usize) -> Option<Proposal> {
+        let arrival = match self.by_urgency.first() {
+            Some(&(urgency, arrival)) if commands < urgency.overtakes_until() => arrival,
+            _ => *self.waiting.keys().next()?,
+        };
         let proposal = self.waiting.remove(&arrival)?;
         if let Proposal::Batch(batch) = &proposal {
-            self.urgent.remove(&arrival);
-            self.ordinary.remove(&(batch.lease, arrival));
+            for urgency in [Urgency::Cancel, Urgency::Append, Urgency::Other] {
+                self.by_urgency.remove(&(urgency, arrival));
+                self.by_lease.remove(&(batch.lease, urgency, arrival));
+            }
         }
         Some(proposal)
     }
@@ -110,7 +152,7 @@ impl Queue {
 
 /// The number after its last command's.
 pub(super) fn end_of(batch: &Batch) -> u64 {
-    batch.first + batch.commands.len() as u64
+    batch.first.saturating_add(batch.commands.len() as u64)
 }
 
 /// Drops the commands before that number. False if it has dropped them all.
@@ -121,16 +163,13 @@ pub(super) fn skip_to(batch: &mut Batch, number: u64) -> bool {
     skipped == 0 || !batch.commands.is_empty()
 }
 
-fn is_urgent(command: &Command) -> bool {
-    matches!(
-        command,
-        Command::Cancel(..) | Command::Renew(..) | Command::SetOwner { expected: Some(_), .. }
-    )
-}
-
 fn commands_in(proposal: &Proposal) -> usize {
+    let weight = |command: &Command| match command {
+        Command::Append(appends) => 1 + appends.0.len() / APPENDED_BYTES_PER_COMMAND,
+        _ => 1,
+    };
     match proposal {
-        Proposal::Batch(batch) => batch.commands.len().max(1),
+        Proposal::Batch(batch) => batch.commands.iter().map(weight).sum::<usize>().max(1),
         Proposal::Acquire { .. } | Proposal::Order(..) => 1,
     }
 }

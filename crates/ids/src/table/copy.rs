@@ -1,18 +1,19 @@
-//! Copying a table to a new replica, in chunks.
+//! A snapshot of a table, in chunks. They are a stored format, which every later release must read.
 
 use std::ops::Bound;
 
 use baton_protocol::RequestKey;
-use baton_protocol::table::LeaseId;
+use baton_protocol::table::{LeaseId, Unbilled};
 use minicbor::{Decode, Encode};
 
 use super::lease::Lease;
 use super::record::Record;
-use super::{Table, Times};
-use crate::Grace;
+use super::room::RECORD_BYTES;
+use super::tombstones::{Name, Tombstone};
+use super::{Head, Table};
 
-/// About 256 KB.
-pub const CHUNK_RECORDS_MAX: u32 = 2048;
+/// The most that a tombstone takes in a chunk.
+const TOMBSTONE_BYTES: usize = 28;
 
 /// A part of a table.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -21,80 +22,139 @@ pub struct Chunk(Part);
 
 #[derive(Clone, Debug, Encode, Decode)]
 enum Part {
-    /// With [`super::records::Records::overflows_until`], and their grace.
     #[n(0)]
-    Times(#[n(0)] Times, #[n(1)] std::time::Duration, #[n(2)] Option<Grace>),
+    Head(#[n(0)] Head),
     #[n(1)]
     Lease(#[n(0)] LeaseId, #[n(1)] Box<Lease>),
     #[n(2)]
-    Records(#[n(0)] Vec<(RequestKey, Record)>),
+    Unbilled(#[n(0)] Vec<Unbilled>),
+    #[n(3)]
+    Tombstones(#[n(0)] Vec<(Name, Tombstone)>),
+    /// Each with the start of its log.
+    #[n(4)]
+    Records(#[n(0)] Vec<(Record, LogBytes)>),
+    /// More of the last record's log.
+    #[n(5)]
+    Log(#[n(0)] RequestKey, #[n(1)] LogBytes),
 }
+
+type LogBytes = minicbor::bytes::ByteVec;
 
 /// How far a copy has got. The default is its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
-pub struct Cursor(Place);
+pub struct Cursor(Next);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
-enum Place {
+enum Next {
     #[default]
     #[n(0)]
-    Start,
+    Head,
     #[n(1)]
-    AfterLease(#[n(0)] Option<LeaseId>),
+    LeaseAfter(#[n(0)] Option<LeaseId>),
     #[n(2)]
-    AfterRecord(#[n(0)] RequestKey),
+    UnbilledFrom(#[n(0)] usize),
+    #[n(3)]
+    TombstonesFrom(#[n(0)] Name),
+    #[n(4)]
+    RecordsAfter(#[n(0)] Option<RequestKey>),
+    #[n(5)]
+    LogFrom(#[n(0)] RequestKey, #[n(1)] usize),
 }
 
 impl Table {
     /// Returns one chunk, and where the next begins if there may be one. No entry may be applied
     /// between a copy's first chunk and its last. Equal tables give equal chunks.
-    pub fn chunk(&self, Cursor(place): Cursor, records_max: u32) -> (Chunk, Option<Cursor>) {
-        let records = records_max.clamp(1, CHUNK_RECORDS_MAX) as usize;
-        let (part, next) = match place {
-            Place::Start => {
-                let times =
-                    Part::Times(self.times, self.records.overflows_until, self.records.grace);
-                (times, Some(Place::AfterLease(None)))
+    ///
+    /// A chunk has about `bytes_max` at most, or else one lease with its unacknowledged outcomes.
+    pub fn chunk(&self, Cursor(next): Cursor, bytes_max: usize) -> (Chunk, Option<Cursor>) {
+        let bytes_max = bytes_max.max(1);
+        let (part, next) = match next {
+            Next::Head => (Part::Head(self.head), Some(Next::LeaseAfter(None))),
+            Next::LeaseAfter(last) => match self.leases.range(after(last)).next() {
+                Some((&id, lease)) => {
+                    (Part::Lease(id, Box::new(lease.clone())), Some(Next::LeaseAfter(Some(id))))
+                }
+                None => self.unbilled_from(0, bytes_max),
+            },
+            Next::UnbilledFrom(first) => self.unbilled_from(first, bytes_max),
+            Next::TombstonesFrom(first) => {
+                let mut rest = self.records.tombstones.from(first);
+                let taken = rest.by_ref().take(bytes_max.div_ceil(TOMBSTONE_BYTES)).collect();
+                let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
+                (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
             }
-            Place::AfterLease(last) => self.lease_after(last, records),
-            Place::AfterRecord(last) => self.records_after(Some(last), records),
+            Next::RecordsAfter(last) => self.records_after(last, bytes_max),
+            Next::LogFrom(key, start) => {
+                let (bytes, next) = piece_of_log(self.records.get(key), start, bytes_max);
+                (Part::Log(key, bytes), next)
+            }
         };
         (Chunk(part), next.map(Cursor))
     }
 
-    fn lease_after(&self, last: Option<LeaseId>, records: usize) -> (Part, Option<Place>) {
-        let start = last.map_or(Bound::Unbounded, Bound::Excluded);
-        match self.leases.range((start, Bound::Unbounded)).next() {
-            Some((&id, lease)) => {
-                (Part::Lease(id, Box::new(lease.clone())), Some(Place::AfterLease(Some(id))))
-            }
-            None => self.records_after(None, records),
-        }
+    fn unbilled_from(&self, first: usize, bytes_max: usize) -> (Part, Option<Next>) {
+        let count = bytes_max.div_ceil(RECORD_BYTES as usize);
+        let taken = Vec::from_iter(self.unbilled.iter().skip(first).take(count).cloned());
+        let next = match taken.len() == count {
+            true => Next::UnbilledFrom(first + count),
+            false => Next::TombstonesFrom(Name::default()),
+        };
+        (Part::Unbilled(taken), Some(next))
     }
 
-    fn records_after(&self, last: Option<RequestKey>, count: usize) -> (Part, Option<Place>) {
-        let records = self.records.after(last).take(count);
-        let records = Vec::from_iter(records.map(|(key, record)| (key, record.clone())));
-        let next = records.get(count - 1).map(|&(key, _)| Place::AfterRecord(key));
-        (Part::Records(records), next)
+    fn records_after(&self, last: Option<RequestKey>, mut left: usize) -> (Part, Option<Next>) {
+        let mut taken = Vec::new();
+        for record in self.records.range(after(last)).map(|it| self.records.at(it)) {
+            let (log, next) = piece_of_log(Some(record), 0, left);
+            left = left.saturating_sub(RECORD_BYTES as usize + log.len());
+            taken.push((record.without_log(), log));
+            if left == 0 {
+                return (Part::Records(taken), next);
+            }
+        }
+        (Part::Records(taken), None)
     }
 
     /// Adds a chunk to a [new](Table::new) table, which must get each chunk once, and in order.
     pub fn absorb(&mut self, Chunk(part): Chunk) {
+        let records = &mut self.records;
         match part {
-            Part::Times(times, overflows_until, grace) => {
-                self.records.grace = grace;
-                (self.times, self.records.overflows_until) = (times, overflows_until);
-            }
+            Part::Head(head) => self.head = head,
             Part::Lease(id, lease) => _ = self.leases.insert(id, *lease),
-            Part::Records(records) => {
-                for (key, mut record) in records {
-                    record.owner.iter_mut().for_each(|it| self.records.share_addresses(it));
-                    self.records.insert(key, record);
-                    self.index(key);
+            Part::Unbilled(unbilled) => self.unbilled.extend(unbilled),
+            Part::Tombstones(tombstones) => {
+                for (name, tombstone) in tombstones {
+                    records.tombstones.insert(name, tombstone, &mut records.room);
                 }
+            }
+            Part::Records(records) => {
+                for (mut record, log) in records {
+                    if let Some(answer) = &mut record.answer {
+                        answer.log = log.into();
+                    }
+                    let place = self.records.insert(record);
+                    self.index(place);
+                }
+            }
+            Part::Log(key, bytes) => {
+                let answer = records.find(key).and_then(|it| records.at_mut(it).answer.as_mut());
+                answer.into_iter().for_each(|it| it.log.extend_from_slice(&bytes));
             }
         }
     }
+}
+
+fn after<T>(last: Option<T>) -> (Bound<T>, Bound<T>) {
+    (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+}
+
+/// Returns bytes of a record's log, and what comes after them.
+fn piece_of_log(record: Option<&Record>, start: usize, count: usize) -> (LogBytes, Option<Next>) {
+    let rest = record.and_then(|it| it.answer.as_ref()?.log.get(start..)).unwrap_or_default();
+    let next = record.map(|it| match rest.len() > count {
+        true => Next::LogFrom(it.key, start + count),
+        false => Next::RecordsAfter(Some(it.key)),
+    });
+    (rest[..rest.len().min(count)].to_vec().into(), next)
 }

@@ -4,72 +4,86 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
-use baton_protocol::table::{Batch, Lessee, Outcome, Stranded};
+use baton_protocol::table::{Batch, Lessee, Outcome, Slot, Unbilled};
 use minicbor::{Decode, Encode};
-use rustc_hash::FxHashSet;
 
+use super::records::Place;
 use crate::WINDOW;
-use crate::numbers::Numbers;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub(super) struct Lease {
     #[n(0)]
     pub(super) lessee: Lessee,
     #[n(1)]
-    pub(super) stage: Stage,
+    pub(super) has_ended: bool,
     #[n(2)]
     pub(super) renewed_at: Duration,
     /// When it ends or, if it has ended, when it is forgotten.
     #[n(3)]
     pub(super) expires_at: Duration,
-    /// The made-up IDs that the table knows all about. Any other may be running at this gateway.
     #[n(4)]
-    pub(super) announced: Numbers,
-    #[n(5)]
     pub(super) outcomes: Outcomes,
-    /// The cancels whose 200 it may yet write, by their numbers. None if there are none.
-    #[n(6)]
-    pub(super) unanswered: Option<BTreeMap<u64, RequestKey>>,
-    /// For how long no leader has been at work since its renewal. It is only for the status.
-    #[n(12)]
-    pub(super) unheard_for: Option<Duration>,
-    /// The gateways that it had seen with another table, as of its last renewal.
-    #[n(13)]
-    pub(super) stranded: Option<(Duration, Vec<Stranded>)>,
+    /// The cancels whose 200 it may yet write, by their numbers.
+    #[n(5)]
+    pub(super) unanswered: BTreeMap<u64, RequestKey>,
     /// An index of the records. A copy works it out again.
     #[cbor(skip)]
     pub(super) held: Held,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub(super) enum Stage {
-    /// It has not been renewed in this table, so its gateway may have more to restore.
-    #[n(0)]
-    Acquired,
-    #[n(1)]
-    Renewed,
-    /// It is kept for a minute, so that its unannounced IDs are refused for as long as others are known.
-    #[n(2)]
-    Ended,
+impl Lease {
+    pub(super) fn new(lessee: Lessee, now: Duration, expires_at: Duration) -> Self {
+        Self {
+            lessee,
+            has_ended: false,
+            renewed_at: now,
+            expires_at,
+            outcomes: Outcomes::default(),
+            unanswered: BTreeMap::new(),
+            held: Held::default(),
+        }
+    }
 }
 
+/// The record in each of a lease's slots, so that an append finds its log without a search.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Held {
-    pub(super) all: FxHashSet<RequestKey>,
-    pub(super) cancelled: BTreeSet<RequestKey>,
+    places: Vec<Option<Place>>,
+    count: u64,
+    cancelled: BTreeSet<Slot>,
 }
 
 impl Held {
-    pub(super) fn insert(&mut self, key: RequestKey, is_cancelled: bool) {
-        self.all.insert(key);
+    pub(super) fn len(&self) -> u64 {
+        self.count
+    }
+
+    pub(super) fn get(&self, Slot(slot): Slot) -> Option<Place> {
+        *self.places.get(slot as usize)?
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Slot, Place)> {
+        (0..).zip(&self.places).filter_map(|(slot, place)| Some((Slot(slot), (*place)?)))
+    }
+
+    pub(super) fn cancelled(&self) -> impl Iterator<Item = Place> {
+        self.cancelled.iter().filter_map(|&slot| self.get(slot))
+    }
+
+    pub(super) fn insert(&mut self, slot: Slot, place: Place, is_cancelled: bool) {
+        let index = slot.0 as usize;
+        self.places.resize(self.places.len().max(index + 1), None);
+        self.count += u64::from(self.places[index].replace(place).is_none());
         if is_cancelled {
-            self.cancelled.insert(key);
+            self.cancelled.insert(slot);
         }
     }
 
-    pub(super) fn remove(&mut self, key: RequestKey) {
-        self.all.remove(&key);
-        self.cancelled.remove(&key);
+    pub(super) fn remove(&mut self, slot: Slot) -> Option<Place> {
+        let place = self.places.get_mut(slot.0 as usize)?.take()?;
+        self.count -= 1;
+        self.cancelled.remove(&slot);
+        Some(place)
     }
 }
 
@@ -83,7 +97,8 @@ pub(super) struct Outcomes {
 }
 
 impl Outcomes {
-    fn next(&self) -> u64 {
+    /// How many commands have been applied.
+    pub(super) fn next(&self) -> u64 {
         self.first + self.kept.len() as u64
     }
 
@@ -104,8 +119,16 @@ impl Outcomes {
 
     /// Those of `count` commands that are still kept, and the number of the first.
     pub(super) fn of(&self, first: u64, count: usize) -> (u64, Vec<Outcome>) {
-        let (start, end) = (first.max(self.first), first + count as u64);
+        let (start, end) = (first.max(self.first), first.saturating_add(count as u64));
         let kept = self.kept.iter().skip((start - self.first) as usize);
         (start, kept.take(end.saturating_sub(start) as usize).cloned().collect())
+    }
+
+    /// The usage lines that the gateway was given, and may not have got.
+    pub(super) fn into_unbilled(self) -> impl Iterator<Item = Unbilled> {
+        self.kept.into_iter().flat_map(|outcome| match outcome {
+            Outcome::Renewed(renewal) => renewal.unbilled,
+            _ => Vec::new(),
+        })
     }
 }

@@ -1,203 +1,223 @@
-//! All records, with each tenant's counts. They are sharded, so that growth and expiry take small steps.
+//! All records: finding them, charging for them, and forgetting them.
 //!
-//! Nothing depends on a hash map's order, since that differs between a replica and its copy.
+//! ```text
+//! held ── last close ─▶ known for a minute ─▶ kept while there is room ─▶ a tombstone for an hour
+//! ```
+//!
+//! A record with no answer, or a cancelled one, goes after its minute and leaves nothing.
 
-use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
-use baton_protocol::table::{Id, Owner};
-use baton_protocol::{RequestKey, Tenant};
-use indexmap::IndexMap;
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use baton_protocol::RequestKey;
+use baton_protocol::table::Id;
 
-use super::entry::Limits;
+use super::Settings;
 use super::record::Record;
-use crate::Grace;
+use super::room::{Charge, RECORD_BYTES, Room};
+use super::tombstones::Tombstones;
+use crate::MEMORY;
 
-const SHARD_BITS: u32 = 12;
+/// Records lie in pages, so that growth never moves them all.
+const PAGE_RECORDS: usize = 256;
 
-/// One shard is swept in each such step of table time, so all are in about 8 s.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
+/// One entry forgets at most so many records of each kind, so that a cancel never waits long behind that.
+const FORGOTTEN_PER_ENTRY_MAX: usize = 2048;
 
-/// Its records lie side by side. A plain hash map under steady churn takes twice the memory.
-type Shard = IndexMap<RequestKey, Record, FxBuildHasher>;
+/// Enough of the smallest to make room for the largest reservation.
+const FORGOTTEN_PER_COMMAND_MAX: usize = 64;
+
+/// Where a record lies. It differs between a replica and its copy, so no outcome may depend on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place(NonZeroU32);
+
+impl Place {
+    fn page_and_index(self) -> (usize, usize) {
+        let number = self.0.get() as usize - 1;
+        (number / PAGE_RECORDS, number % PAGE_RECORDS)
+    }
+}
+
+/// What a record has that nothing holds. The earlier kinds go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    NoAnswer,
+    /// Its client has most likely had all of it.
+    Finished,
+    Unfinished,
+}
+
+impl Kind {
+    const ALL: [Self; 3] = [Self::NoAnswer, Self::Finished, Self::Unfinished];
+}
+
+/// All that the indexes know of a record. The default is of none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Footprint {
+    charge: Charge,
+    /// Its kind and the end of its minute, unless something holds it.
+    idle: Option<(Kind, Duration)>,
+}
+
+impl Footprint {
+    fn of(record: &Record) -> Self {
+        let bytes = RECORD_BYTES + record.answer.as_ref().map_or(0, |it| it.charge());
+        let kind = match record.begun() {
+            None => Kind::NoAnswer,
+            Some(answer) if answer.finish.is_some() => Kind::Finished,
+            Some(_) => Kind::Unfinished,
+        };
+        let is_idle = record.holders.is_empty() && record.unanswered == 0;
+        let charge = Charge { bytes, cancels: record.is_cancelled.into() };
+        Self { charge, idle: is_idle.then_some((kind, record.known_until)) }
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
-    /// By the first bits of their keys.
-    shards: FxHashMap<u16, Shard>,
-    records: Counts,
-    cancels: Counts,
-    /// A few thousand addresses are shared by millions of owners.
-    addresses: FxHashSet<Arc<str>>,
-    /// Until then, a made-up ID with no record may be one that there was no room to remember.
-    pub(super) overflows_until: Duration,
-    /// None under rules that have none.
-    pub(super) grace: Option<Grace>,
+    pages: Vec<Box<[Option<Record>]>>,
+    free: Vec<Place>,
+    /// A B-tree, since it never stops to grow, and has an ID's choices side by side.
+    places: BTreeMap<RequestKey, Place>,
+    /// For each kind, the records that nothing holds, by the ends of their minutes.
+    idle: [BTreeSet<(Duration, RequestKey)>; Kind::ALL.len()],
+    pub(super) tombstones: Tombstones,
+    pub(super) room: Room,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Counts {
-    total: u64,
-    by_tenant: FxHashMap<Tenant, u64>,
-}
-
-impl Counts {
-    fn of(&self, tenant: Tenant) -> u64 {
-        self.by_tenant.get(&tenant).copied().unwrap_or(0)
-    }
-
-    fn add(&mut self, tenant: Tenant) {
-        self.total += 1;
-        *self.by_tenant.entry(tenant).or_default() += 1;
-    }
-
-    fn remove(&mut self, tenant: Tenant) {
-        self.total -= 1;
-        if let Entry::Occupied(mut count) = self.by_tenant.entry(tenant) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
-    }
-}
-
-fn shard_of(RequestKey([first, second, ..]): RequestKey) -> u16 {
-    u16::from_be_bytes([first, second]) >> (u16::BITS - SHARD_BITS)
-}
-
+/// Finding.
 impl Records {
-    /// It counts those that have expired and are not yet swept.
     pub(super) fn len(&self) -> u64 {
-        self.records.total
+        self.places.len() as u64
     }
 
-    pub(super) fn get(&self, now: Duration, key: RequestKey) -> Option<&Record> {
-        self.shards.get(&shard_of(key))?.get(&key).filter(|it| it.is_live(now, self.grace))
+    pub(super) fn find(&self, key: RequestKey) -> Option<Place> {
+        self.places.get(&key).copied()
     }
 
-    pub(super) fn has_room_for_id(&self, limits: Limits, tenant: Tenant) -> bool {
-        self.len() < limits.records_soft_max
-            || (self.len() < limits.records_max && self.records.of(tenant) < limits.tenant_quota)
+    pub(super) fn get(&self, key: RequestKey) -> Option<&Record> {
+        self.find(key).map(|it| self.at(it))
     }
 
-    pub(super) fn has_room_for_cancel(&self, limits: Limits, tenant: Tenant) -> bool {
-        self.len() < limits.records_max
-            && self.cancels.total < limits.cancels_max
-            && self.cancels.of(tenant) < limits.tenant_quota
+    pub(super) fn at(&self, place: Place) -> &Record {
+        let (page, index) = place.page_and_index();
+        self.pages[page][index].as_ref().expect("a place goes with its record")
     }
 
-    /// Changes a record, which begins empty if there is none.
-    pub(super) fn upsert<T>(
-        &mut self,
-        now: Duration,
-        id: Id,
-        change: impl FnOnce(&mut Record) -> T,
-    ) -> T {
-        self.shards.entry(shard_of(id.key)).or_default().entry(id.key).or_insert_with(|| {
-            self.records.add(id.tenant);
-            Record::new(id.tenant)
-        });
-        self.update(now, id.key, change).expect("it has just been found or added")
+    /// For a change that alters neither its charge nor when it goes. Any other needs [`Self::update`].
+    pub(super) fn at_mut(&mut self, place: Place) -> &mut Record {
+        self.cell(place).as_mut().expect("a place goes with its record")
     }
 
-    /// Changes a record, if there is one. It is empty if it has expired, and is dropped if it is left so.
-    pub(super) fn update<T>(
-        &mut self,
-        now: Duration,
-        key: RequestKey,
-        change: impl FnOnce(&mut Record) -> T,
-    ) -> Option<T> {
-        let shard = self.shards.get_mut(&shard_of(key))?;
-        let record = shard.get_mut(&key)?;
-        if record.is_cancelled {
-            self.cancels.remove(record.tenant);
-        }
-        record.expire(now, self.grace);
-        let result = change(record);
-        if !record.is_live(now, self.grace) {
-            self.overflows_until = self.overflows_until.max(record.expires_at);
-            self.records.remove(record.tenant);
-            shard.swap_remove(&key);
-        } else if record.is_cancelled {
-            self.cancels.add(record.tenant);
-        }
-        Some(result)
+    fn cell(&mut self, place: Place) -> &mut Option<Record> {
+        let (page, index) = place.page_and_index();
+        &mut self.pages[page][index]
     }
 
-    /// Unlike an update, it leaves a record that has expired to the sweep.
-    pub(super) fn forget_answer(&mut self, key: RequestKey) {
-        if let Some(record) = self.shards.get_mut(&shard_of(key)).and_then(|it| it.get_mut(&key)) {
-            record.count_unanswered(-1);
-        }
+    /// In the order of their keys.
+    pub(super) fn range(&self, keys: impl RangeBounds<RequestKey>) -> impl Iterator<Item = Place> {
+        self.places.range(keys).map(|(_, &place)| place)
     }
 
-    /// Makes them what a replica with earlier rules has, which has copied none of this.
-    pub(super) fn forget_grace(&mut self) {
-        if self.grace.take().is_some() {
-            self.shards.values_mut().flat_map(Shard::values_mut).for_each(Record::forget_grace);
-        }
+    /// The records of all the choices of that ID.
+    pub(super) fn family(&self, id: Id) -> impl Iterator<Item = Place> {
+        self.range(id.key.family_range()).filter(move |&it| self.at(it).tenant == id.tenant)
     }
+}
 
+/// Changing.
+impl Records {
     /// Adds a record whose key has none.
-    pub(super) fn insert(&mut self, key: RequestKey, record: Record) {
-        self.records.add(record.tenant);
-        if record.is_cancelled {
-            self.cancels.add(record.tenant);
+    pub(super) fn insert(&mut self, record: Record) -> Place {
+        if self.free.is_empty() {
+            let first = self.pages.len() * PAGE_RECORDS + 1;
+            let numbers = (first..first + PAGE_RECORDS).rev();
+            self.free.extend(numbers.filter_map(|it| NonZeroU32::new(it as u32).map(Place)));
+            self.pages.push(vec![None; PAGE_RECORDS].into());
         }
-        self.shards.entry(shard_of(key)).or_default().insert(key, record);
+        let place = self.free.pop().expect("a page has just been added");
+        let footprint = Footprint::of(&record);
+        self.places.insert(record.key, place);
+        *self.cell(place) = Some(record);
+        self.reindex(place, Footprint::default(), footprint);
+        place
     }
 
-    /// Makes the owner share its addresses with the other records.
-    pub(super) fn share_addresses(&mut self, owner: &mut Owner) {
-        for address in [&mut owner.gateway_address, &mut owner.decode_address] {
-            match self.addresses.get(address) {
-                Some(shared) => *address = shared.clone(),
-                None => _ = self.addresses.insert(address.clone()),
-            }
-        }
-    }
-
-    /// Drops what has expired from the shards that have fallen due since `earlier`.
-    pub(super) fn sweep(&mut self, earlier: Duration, now: Duration) {
-        let sweep = |time: Duration| time.as_millis() / SWEEP_INTERVAL.as_millis();
-        for sweep in (sweep(earlier)..sweep(now)).take(1 << SHARD_BITS) {
-            let number = (sweep % (1 << SHARD_BITS)) as u16;
-            if number == 0 {
-                self.addresses.retain(|it| Arc::strong_count(it) > 1);
-            }
-            let Some(shard) = self.shards.get_mut(&number) else { continue };
-            for index in (0..shard.len()).rev() {
-                if shard[index].is_live(now, self.grace) {
-                    continue;
-                }
-                let (_, record) = shard.swap_remove_index(index).expect("it has just been read");
-                self.records.remove(record.tenant);
-                if record.is_cancelled {
-                    self.cancels.remove(record.tenant);
-                }
-            }
-            if shard.is_empty() {
-                self.shards.remove(&number);
-            } else if shard.len() < shard.capacity() / 4 {
-                shard.shrink_to_fit();
-            }
+    /// Changes a record, and removes it if that leaves nothing to know.
+    pub(super) fn update(&mut self, now: Duration, place: Place, change: impl FnOnce(&mut Record)) {
+        let record = self.at_mut(place);
+        let before = Footprint::of(record);
+        change(record);
+        let after = Footprint::of(record);
+        self.reindex(place, before, after);
+        if matches!(after.idle, Some((Kind::NoAnswer, until)) if until <= now) {
+            self.remove(now, place);
         }
     }
 
-    /// The records after that key, in the order of their keys.
-    pub(super) fn after(
-        &self,
-        last: Option<RequestKey>,
-    ) -> impl Iterator<Item = (RequestKey, &Record)> {
-        let numbers = last.map_or(0, shard_of)..1 << SHARD_BITS;
-        numbers.filter_map(|number| self.shards.get(&number)).flat_map(move |shard| {
-            let rest = shard.iter().map(|(&key, record)| (key, record));
-            let mut rest = Vec::from_iter(rest.filter(|&(key, _)| Some(key) > last));
-            rest.sort_unstable_by_key(|&(key, _)| key);
-            rest
-        })
+    fn reindex(&mut self, place: Place, before: Footprint, after: Footprint) {
+        let &Record { key, tenant, .. } = self.at(place);
+        self.room.replace(tenant.into(), before.charge, after.charge);
+        if let Some((kind, until)) = before.idle {
+            self.idle[kind as usize].remove(&(until, key));
+        }
+        if let Some((kind, until)) = after.idle {
+            self.idle[kind as usize].insert((until, key));
+        }
+    }
+}
+
+/// Forgetting.
+impl Records {
+    /// Leaves a tombstone for the record's answer, if that has begun. The answer must go next.
+    pub(super) fn bury(&mut self, now: Duration, place: Place) {
+        let record = self.at(place);
+        if let Some(answer) = record.begun() {
+            let (name, payer) = ((record.key, answer.body), record.tenant.into());
+            self.tombstones.add(now, name, payer, &mut self.room);
+        }
+    }
+
+    fn remove(&mut self, now: Duration, place: Place) {
+        self.bury(now, place);
+        self.reindex(place, Footprint::of(self.at(place)), Footprint::default());
+        let key = self.at(place).key;
+        self.places.remove(&key);
+        *self.cell(place) = None;
+        self.free.push(place);
+    }
+
+    /// Removes the oldest of that kind, if its minute has been over for so long. False if it has not.
+    fn remove_oldest(&mut self, now: Duration, kind: Kind, over_for: Duration) -> bool {
+        let oldest = self.idle[kind as usize].first().filter(|(until, _)| *until + over_for <= now);
+        let place = oldest.and_then(|&(_, key)| self.find(key));
+        place.map(|it| self.remove(now, it)).is_some()
+    }
+
+    /// Forgets what has had its time, now that table time has moved on from `earlier`.
+    pub(super) fn expire(&mut self, earlier: Duration, now: Duration, settings: Settings) {
+        self.tombstones.sweep(earlier, now, &mut self.room);
+        for kind in Kind::ALL {
+            let kept_for = match kind {
+                Kind::NoAnswer => Duration::ZERO,
+                Kind::Finished | Kind::Unfinished => settings.keep_answers.saturating_sub(MEMORY),
+            };
+            (0..FORGOTTEN_PER_ENTRY_MAX).all(|_| self.remove_oldest(now, kind, kept_for));
+        }
+        self.evict(now, 0, settings, FORGOTTEN_PER_ENTRY_MAX);
+    }
+
+    /// Forgets answers that are past their minute, if room for so many more bytes is short.
+    pub(super) fn make_room(&mut self, now: Duration, bytes: u64, settings: Settings) {
+        self.evict(now, bytes, settings, FORGOTTEN_PER_COMMAND_MAX);
+    }
+
+    fn evict(&mut self, now: Duration, bytes: u64, settings: Settings, count_max: usize) {
+        (0..count_max).all(|_| {
+            !self.room.is_ample(bytes, settings)
+                && Kind::ALL.into_iter().any(|it| self.remove_oldest(now, it, Duration::ZERO))
+        });
     }
 }

@@ -1,61 +1,116 @@
-//! Sampled answers that have been cancelled or replaced, and must not come back.
-//!
-//! A gateway that served one may never hear of that, and so restore it to a new table, in its grace. So the gateway
-//! that ended it keeps a *tombstone*: a record under a key of its own, which is kept and restored as that answer is.
-//! It names the answer and not its ID, so it harms no later one.
+//! The answers that have gone in the last hour. Their requests get `expired`, and never a second text.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use baton_protocol::RequestKey;
-use baton_protocol::table::{Id, LeaseId, Owner, Reply, Report};
+use baton_protocol::{BodyDigest, RequestKey};
+use minicbor::{Decode, Encode};
 
-use super::{Notice, Table};
-use crate::MEMORY;
+use super::room::{Charge, Payer, Room};
 
-impl Table {
-    /// Gives the tombstones of those keys' answers to that gateway, and to their owners.
-    pub(super) fn bury(&self, lease: LeaseId, keys: &[RequestKey], notices: &mut Vec<Notice>) {
-        for &key in keys {
-            let record = self.records.get(self.times.now, key).filter(|it| it.is_sampled());
-            let Some((tenant, Some(owner))) = record.map(|it| (it.tenant, it.owner.clone())) else {
-                continue;
-            };
-            let id = Id { tenant, key: owner.tombstone(key), made_up: None };
-            let told = BTreeSet::from([lease, owner.version.lease]);
-            let reply = Reply::Remember(Box::new(Report {
-                owner: Some(owner),
-                lasts: Some(MEMORY),
-                ..Report::of(id)
-            }));
-            notices.extend(told.into_iter().map(|it| Notice::Gateway(it, reply.clone())));
-        }
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+/// What one takes in the tree, by `examples/table_speed.rs`.
+const CHARGE: Charge = Charge { bytes: 32, cancels: 0 };
+
+/// The names are cut into 2^18 parts, and one is swept in each millisecond, so all are in 262 s.
+const PART_BITS: u32 = 18;
+
+/// The 8 bytes of a key's family, by which a cancel finds it, and 4 of the rest of the key and the body.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub(super) struct Name([u32; 3]);
+
+impl Name {
+    fn of(key: RequestKey, BodyDigest(body): BodyDigest) -> Self {
+        let rest = (u128::from_be_bytes(key.0) ^ u128::from_be_bytes(body)) as u32;
+        Self::in_family(key.family(), rest)
     }
 
-    /// Buries and forgets those keys' answers, if they are sampled.
-    pub(super) fn discard(
+    fn in_family(family: u64, rest: u32) -> Self {
+        Self([(family >> 32) as u32, family as u32, rest])
+    }
+
+    fn of_families(first: u64, last: u64) -> RangeInclusive<Self> {
+        Self::in_family(first, 0)..=Self::in_family(last, u32::MAX)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(super) struct Tombstone {
+    /// The last second of table time in which it counts.
+    #[n(0)]
+    last_second: u32,
+    #[n(1)]
+    payer: Payer,
+}
+
+impl Tombstone {
+    fn is_over(self, now: Duration) -> bool {
+        now.as_secs() > self.last_second.into()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tombstones(BTreeMap<Name, Tombstone>);
+
+impl Tombstones {
+    pub(super) fn len(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub(super) fn has(&self, now: Duration, key: RequestKey, body: BodyDigest) -> bool {
+        self.0.get(&Name::of(key, body)).is_some_and(|it| !it.is_over(now))
+    }
+
+    pub(super) fn add(
         &mut self,
-        lease: LeaseId,
-        keys: &[RequestKey],
-        notices: &mut Vec<Notice>,
+        now: Duration,
+        (key, body): (RequestKey, BodyDigest),
+        payer: Payer,
+        room: &mut Room,
     ) {
-        self.bury(lease, keys, notices);
-        for &key in keys {
-            if self.has_a_sampled_answer(key) {
-                self.records.update(self.times.now, key, |it| it.forget_body());
-            }
+        let last_second = u32::try_from((now + LIFETIME).as_secs()).unwrap_or(u32::MAX);
+        self.insert(Name::of(key, body), Tombstone { last_second, payer }, room);
+    }
+
+    pub(super) fn insert(&mut self, name: Name, tombstone: Tombstone, room: &mut Room) {
+        room.replace(tombstone.payer, Charge::default(), CHARGE);
+        if let Some(earlier) = self.0.insert(name, tombstone) {
+            room.replace(earlier.payer, CHARGE, Charge::default());
         }
     }
 
-    /// Forgets an answer that was restored before its tombstone was.
-    pub(super) fn forget_if_buried(&mut self, key: RequestKey) {
-        let record = self.records.get(self.times.now, key).filter(|it| it.is_sampled());
-        let owner = record.filter(|it| !it.is_in_use()).and_then(|it| it.owner.as_ref());
-        if owner.is_some_and(|it| self.is_buried(key, it)) {
-            self.records.update(self.times.now, key, |it| it.forget_body());
+    /// Removes those of all the bodies and choices of that ID.
+    pub(super) fn remove_family(&mut self, key: RequestKey, room: &mut Room) {
+        self.remove(Name::of_families(key.family(), key.family()), |_| true, room);
+    }
+
+    /// Removes what is over from the parts that have fallen due since `earlier`.
+    pub(super) fn sweep(&mut self, earlier: Duration, now: Duration, room: &mut Room) {
+        let (mut from, to, parts) = (earlier.as_millis(), now.as_millis(), 1 << PART_BITS);
+        from = from.max(to.saturating_sub(parts));
+        while from < to {
+            let end = to.min((from / parts + 1) * parts);
+            let [first, after] = [from, end].map(|it| (it << (u64::BITS - PART_BITS)) as u64);
+            self.remove(Name::of_families(first, after.wrapping_sub(1)), |it| it.is_over(now), room);
+            from = end;
         }
     }
 
-    pub(super) fn is_buried(&self, key: RequestKey, owner: &Owner) -> bool {
-        self.records.get(self.times.now, owner.tombstone(key)).is_some()
+    fn remove(
+        &mut self,
+        names: RangeInclusive<Name>,
+        goes: impl Fn(Tombstone) -> bool,
+        room: &mut Room,
+    ) {
+        for (_, gone) in self.0.extract_if(names, |_, it| goes(*it)) {
+            room.replace(gone.payer, CHARGE, Charge::default());
+        }
+    }
+
+    pub(super) fn from(&self, first: Name) -> impl Iterator<Item = (Name, Tombstone)> {
+        self.0.range(first..).map(|(&name, &tombstone)| (name, tombstone))
     }
 }

@@ -1,0 +1,98 @@
+//! Which append wins. Whoever commits the next token owns the answer.
+//!
+//! A gateway sends each token without waiting for the one before. So the right position is not enough:
+//! if its last append lost, the log may have that length by another's tokens. An append must also be the
+//! first of its run, which begins from the committed log, or its run must have made the last append.
+
+use std::time::Duration;
+
+use baton_protocol::RequestKey;
+use baton_protocol::table::{Append, Appends, LeaseId, Outcome, Rejection, StreamId};
+
+use super::answer::{Answer, Run};
+use super::record::Record;
+use super::records::{Place, Records};
+use super::{Head, Planted, RuleMistake, Table};
+
+/// A log that has used its room is given a quarter more, or at least this, so that few appends ask.
+const GROWTH_BYTES_MIN: u64 = 1024;
+
+/// An answer that has not asked for room for so long makes way for a younger one. Its gateway may be dead.
+const NEED_LIFETIME: Duration = Duration::from_secs(1);
+
+impl Table {
+    pub(super) fn append_all(&mut self, lease: LeaseId, appends: &Appends) -> Outcome {
+        let Self { head, leases, records, planted, .. } = self;
+        let (held, mut rejected) = (&leases[&lease].held, Vec::new());
+        for (index, append) in (0..).zip(appends.iter()) {
+            // Its gateway takes all to have lost, which is always safe.
+            let Ok(append) = append else { return Outcome::Conflict };
+            let run = Run { lease, slot: append.slot, number: append.run };
+            let place = held.get(append.slot).ok_or(Rejection::Lost);
+            let result = place.and_then(|it| append_at(head, records, *planted, it, run, append));
+            rejected.extend(result.err().map(|it| (index, it)));
+        }
+        Outcome::Appended(rejected)
+    }
+
+    pub(super) fn note_delivered(&mut self, key: RequestKey, name: StreamId, tokens: u32) {
+        let answer = self.records.find(key).and_then(|it| self.records.at_mut(it).answer.as_mut());
+        let is_named = |it: &&mut Answer| it.beginning.as_ref().is_some_and(|it| it.name == name);
+        answer.filter(is_named).into_iter().for_each(|it| it.note_delivered(tokens));
+    }
+}
+
+/// Returns the record's answer, if the append wins it.
+fn won<'a>(
+    record: &'a mut Record,
+    planted: Planted,
+    run: Run,
+    append: &Append,
+) -> Option<&'a mut Answer> {
+    let may_begin = append.is_first || planted.is(RuleMistake::CheckOnlyThePosition);
+    // A writer has its hold, and no cancel.
+    let may_write = record.answer.as_ref()?.writer == Some(run)
+        || (may_begin && !record.is_cancelled && record.is_held_with_body_by(run.lease, run.slot));
+    record.answer.as_mut().filter(|answer| {
+        may_write
+            && (answer.finish.is_none() || planted.is(RuleMistake::AppendAfterTheEnding))
+            && answer.ends_at(append.position)
+            && answer.is_continued_by(append)
+    })
+}
+
+fn append_at(
+    head: &mut Head,
+    records: &mut Records,
+    planted: Planted,
+    place: Place,
+    run: Run,
+    append: Append,
+) -> Result<(), Rejection> {
+    let answer = won(records.at_mut(place), planted, run, &append).ok_or(Rejection::Lost)?;
+    let (now, needed, mut room) = (head.now, answer.bytes_after(&append), answer.room);
+    if needed <= room && append.extras.is_none() {
+        answer.extend(now, run, &append);
+        return Ok(());
+    }
+    if needed > room {
+        let (number, wanted) = (answer.number, needed + GROWTH_BYTES_MIN.max(needed / 4));
+        records.make_room(now, wanted - room, head.settings);
+        let is_oldest = |(oldest, at)| number <= oldest || now >= at + NEED_LIFETIME;
+        if records.room.admits_growth(wanted - room, head.settings) {
+            room = wanted;
+        } else if head.oldest_in_need.is_none_or(is_oldest) {
+            // One log can always end, and so give its room back.
+            (head.oldest_in_need, room) = (Some((number, now)), needed);
+        } else {
+            return Err(Rejection::NoRoom);
+        }
+    }
+    records.update(now, place, |record| {
+        let Some(answer) = &mut record.answer else { return };
+        answer.room = room;
+        answer.extend(now, run, &append);
+        append.extras.into_iter().for_each(|it| answer.note(append.position, *it));
+    });
+    Ok(())
+}

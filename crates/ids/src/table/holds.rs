@@ -1,0 +1,125 @@
+//! Opening an ID, and closing it. A gateway holds an ID from before its first token until after its last.
+
+use baton_protocol::BodyDigest;
+use baton_protocol::table::{LeaseId, Open, Outcome, Slot};
+
+use super::answer::{Answer, TOKEN_BYTES};
+use super::record::Record;
+use super::records::Place;
+use super::room::RECORD_BYTES;
+use super::{RuleMistake, Table};
+
+/// A new answer reserves room for at most so many tokens. A longer one asks for more as it grows.
+const RESERVED_TOKENS_MAX: u32 = 4096;
+
+impl Table {
+    pub(super) fn open(&mut self, lease: LeaseId, open: Open) -> Outcome {
+        let (now, Open { slot, id, body, is_new, .. }) = (self.head.now, open);
+        let (place, held) = (self.records.find(id.key), self.lease(lease).held.get(slot));
+        let record = place.map(|it| self.records.at(it));
+        let answer = record.and_then(|it| it.answer.as_ref());
+        let is_retry = answer.is_some_and(|it| Some(it.body) == body);
+        match (record, body) {
+            // No gateway sends either of these.
+            _ if slot.0 >= Slot::COUNT || held.is_some_and(|it| Some(it) != place) => Outcome::Full,
+            (Some(record), _) if record.tenant != id.tenant => Outcome::Full,
+            (Some(record), _) if record.is_cancelled => Outcome::Cancelled,
+            _ if id.unlogged.is_some() => Outcome::Expired,
+            // An answer that began in this table had an ID that no earlier one knew.
+            _ if now < self.head.opens_ids_at && !is_new && answer.is_none() => Outcome::Restricted,
+            (None, None) if !self.admits(open, RECORD_BYTES) => Outcome::Full,
+            (_, None) => {
+                self.hold(lease, open, |it| it.hold(lease, slot, false));
+                Outcome::Done
+            }
+            (_, Some(_)) if is_retry => self.join(lease, open),
+            (_, Some(body)) => self.begin(lease, open, body),
+        }
+    }
+
+    /// Opens an ID whose answer has this body.
+    fn join(&mut self, lease: LeaseId, open: Open) -> Outcome {
+        let place = self.hold(lease, open, |record| {
+            let is_another = !record.is_held_with_body_by(lease, open.slot);
+            record.answer.iter_mut().for_each(|it| it.is_shared |= is_another);
+            record.hold(lease, open.slot, true);
+        });
+        self.opened(place)
+    }
+
+    /// Opens an ID that has no answer, or one of another body.
+    fn begin(&mut self, lease: LeaseId, open: Open, body: BodyDigest) -> Outcome {
+        let (now, Open { slot, id, tokens_max, .. }) = (self.head.now, open);
+        if self.has_expired(open, body) {
+            return Outcome::Expired;
+        }
+        let taken = self.records.get(id.key).filter(|it| it.answer.is_some() && !it.has_lapsed(now));
+        if let Some(may_be_freed) = taken.map(|it| it.is_only_held(now)) {
+            self.hold(lease, open, |it| it.hold(lease, slot, false));
+            return if may_be_freed { Outcome::Waiting } else { Outcome::Conflict };
+        }
+        let room = u64::from(tokens_max.min(RESERVED_TOKENS_MAX)) * TOKEN_BYTES as u64;
+        if !self.admits(open, RECORD_BYTES + room) {
+            return Outcome::Full;
+        }
+        if let Some(place) = self.records.find(id.key) {
+            self.records.bury(now, place);
+        }
+        self.head.last_answer.0 += 1;
+        let answer = Answer::new(now, self.head.last_answer, body, room);
+        let place = self.hold(lease, open, |record| {
+            record.answer = Some(answer);
+            record.hold(lease, slot, true);
+        });
+        self.opened(place)
+    }
+
+    fn has_expired(&self, open: Open, body: BodyDigest) -> bool {
+        self.records.tombstones.has(self.head.now, open.id.key, body)
+            && !self.planted.is(RuleMistake::NoTombstone)
+    }
+
+    fn admits(&mut self, open: Open, bytes: u64) -> bool {
+        self.records.make_room(self.head.now, bytes, self.head.settings);
+        self.records.room.admits_request(open.id.tenant.into(), bytes, self.head.settings)
+    }
+
+    /// Puts the ID's record in the lease's slot. It begins empty if there is none, and `change` adds the holder.
+    fn hold(&mut self, lease: LeaseId, open: Open, change: impl FnOnce(&mut Record)) -> Place {
+        let place = match self.records.find(open.id.key) {
+            Some(place) => {
+                self.records.update(self.head.now, place, change);
+                place
+            }
+            None => {
+                let mut record = Record::new(open.id);
+                change(&mut record);
+                self.records.insert(record)
+            }
+        };
+        self.lease(lease).held.insert(open.slot, place, false);
+        place
+    }
+
+    fn opened(&self, place: Place) -> Outcome {
+        let summary = self.records.at(place).answer.as_ref().map(|it| it.summary(self.head.now));
+        Outcome::Opened(Box::new(summary.unwrap_or_default()))
+    }
+
+    pub(super) fn close(&mut self, lease: LeaseId, slot: Slot, was_admitted: bool) {
+        let now = self.head.now;
+        if let Some(place) = self.lease(lease).held.remove(slot) {
+            self.records.update(now, place, |it| it.close(now, lease, slot, was_admitted));
+        }
+    }
+
+    /// Notes a record in the leases that hold it.
+    pub(super) fn index(&mut self, place: Place) {
+        let record = self.records.at(place);
+        for holder in &record.holders {
+            if let Some(lease) = self.leases.get_mut(&holder.lease) {
+                lease.held.insert(holder.slot, place, record.is_cancelled);
+            }
+        }
+    }
+}
