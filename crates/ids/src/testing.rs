@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use baton_protocol::CallerId;
-use baton_protocol::table::{Call, Leader, Order, Outcome, Proposal, Reply, Shard, Standing, TableId};
+use baton_protocol::table::{
+    Call, Leader, Order, Outcome, Proposal, Reply, Shard, Standing, TableId,
+};
 
 use crate::{Action, Client, Output, Service, Settings, Table};
 
@@ -18,7 +20,10 @@ impl Group {
     /// A table that is new, and so has both restrictions.
     pub fn new(now: Duration, table: TableId, settings: Settings) -> Self {
         let mut service = Service::new(settings);
-        service.set_standing(now, Some(Standing { table, term: 1, leader: Leader::Me, shard: Shard::ONLY }));
+        service.set_standing(
+            now,
+            Some(Standing { table, term: 1, leader: Leader::Me, shard: Shard::ONLY }),
+        );
         Self { service, table: Table::new(table) }
     }
 

@@ -57,7 +57,8 @@ impl ShardClient {
                 self.holds.entry(key).and_modify(|it| it.first_open = it.first_open.or(number));
             }
             Question::Cancel(cancel, cancelled) => {
-                let cancel = Command::Cancel { id: cancelled, number: Some(cancel.0), late_by: None };
+                let cancel =
+                    Command::Cancel { id: cancelled, number: Some(cancel.0), late_by: None };
                 self.submit(now, cancel, Purpose::Wait(id));
             }
         }

@@ -104,7 +104,8 @@ impl ShardClient {
     /// Ends all the choices of an unlogged ID of its own, and says so. No table knows of them.
     fn cancel_unlogged(&mut self, now: Duration, id: Id) {
         let is_news = !self.barred.contains(now, id.key);
-        let family = self.holds.range(id.key.family_range()).filter(|it| it.1.id.tenant == id.tenant);
+        let family =
+            self.holds.range(id.key.family_range()).filter(|it| it.1.id.tenant == id.tenant);
         for key in Vec::from_iter(family.map(|(&key, _)| key)) {
             self.end_cancelled(now, key);
         }

@@ -43,7 +43,10 @@ impl Events {
                 | Event::Refused { key, .. }
                 | Event::Read { key, .. }
                     if self.forgotten.get(key).is_some_and(|&end| self.popped <= end) => {}
-                Event::Committed { run, .. } | Event::Lost { run, .. } | Event::NoRoom { run, .. } if !is_heeded(*run) => {}
+                Event::Committed { run, .. }
+                | Event::Lost { run, .. }
+                | Event::NoRoom { run, .. }
+                    if !is_heeded(*run) => {}
                 _ => return Some(event),
             }
         }

@@ -111,7 +111,9 @@ impl ShardClient {
     }
 
     pub(super) fn drop_body(&mut self, now: Duration, key: RequestKey) {
-        let Some(hold) = self.holds.get(&key).filter(|it| it.opening.body.is_some()) else { return };
+        let Some(hold) = self.holds.get(&key).filter(|it| it.opening.body.is_some()) else {
+            return;
+        };
         let id = hold.id;
         self.close(now, key);
         if let Err(error) = self.open(now, id, Opening::default()) {
@@ -136,7 +138,8 @@ impl ShardClient {
     }
 
     pub(super) fn handle_piece(&mut self, Piece { key, summary, from, tokens, logprobs }: Piece) {
-        if let Some(hold) = self.holds.get_mut(&key).filter(|it| it.answer() == Some(summary.answer))
+        if let Some(hold) =
+            self.holds.get_mut(&key).filter(|it| it.answer() == Some(summary.answer))
             && let Some((tokens, logprobs)) = packed::unpack(&tokens).zip(packed::unpack(&logprobs))
         {
             hold.read_at = None;
@@ -145,7 +148,13 @@ impl ShardClient {
         }
     }
 
-    pub(super) fn note_delivered(&mut self, now: Duration, key: RequestKey, name: StreamId, tokens: u32) {
+    pub(super) fn note_delivered(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        name: StreamId,
+        tokens: u32,
+    ) {
         self.observe(now);
         if self.is_answering(now) {
             self.submit(now, Command::Delivered { key, name, tokens }, Purpose::Nothing);

@@ -36,7 +36,12 @@ pub(super) enum Stage {
 
 impl Lease {
     pub(super) fn new() -> Self {
-        Self { stage: Stage::Serving, term: None, renew_at: Some(Duration::ZERO), restrictions: None }
+        Self {
+            stage: Stage::Serving,
+            term: None,
+            renew_at: Some(Duration::ZERO),
+            restrictions: None,
+        }
     }
 
     pub(super) fn is_over(&self) -> bool {

@@ -122,7 +122,9 @@ impl Links {
                     self.actions.push(Action::HangUp(ordinal));
                 }
                 Some(at) if now > at + LATE_AFTER => link.is_near = false,
-                None if now >= link.heard_at + HEARTBEAT_INTERVAL || probe_at.is_some_and(|at| now >= at) => {
+                None if now >= link.heard_at + HEARTBEAT_INTERVAL
+                    || probe_at.is_some_and(|at| now >= at) =>
+                {
                     link.asked_at = Some(now);
                     self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
                 }

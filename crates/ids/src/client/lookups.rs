@@ -64,7 +64,8 @@ impl Lookups {
         if asked.is_empty() {
             return self.done.push_back(Event::LookupDone { id, cancelled, begun: None });
         }
-        let (deadline, is_of_one_key) = (since + REQUEST_WAIT_MAX, cancelled.len() + asked.len() == 1);
+        let (deadline, is_of_one_key) =
+            (since + REQUEST_WAIT_MAX, cancelled.len() + asked.len() == 1);
         self.open.insert(self.count, Lookup { id, deadline, cancelled, asked, is_of_one_key });
         self.deadlines.insert((deadline, self.count));
         self.count += 1;
@@ -103,7 +104,11 @@ impl Lookups {
         self.deadlines.remove(&(lookup.deadline, number));
         lookup.cancelled.sort_unstable();
         let begun = begun.filter(|_| lookup.is_of_one_key);
-        self.done.push_back(Event::LookupDone { id: lookup.id, cancelled: lookup.cancelled, begun });
+        self.done.push_back(Event::LookupDone {
+            id: lookup.id,
+            cancelled: lookup.cancelled,
+            begun,
+        });
     }
 
     pub(super) fn wake_at(&self) -> Option<Duration> {

@@ -43,13 +43,29 @@ pub enum Event {
         error: Error,
     },
     /// The run's log is on a majority of the disks, as far as that. The ending counts as one more token.
-    Committed { slot: u32, run: RunId, length: u32 },
+    Committed {
+        slot: u32,
+        run: RunId,
+        length: u32,
+    },
     /// An append has lost, and the run is over. What it had not committed must be dropped.
-    Lost { slot: u32, run: RunId },
+    Lost {
+        slot: u32,
+        run: RunId,
+    },
     /// An append has found the table full, and the run is over. A new one may try the same tokens.
-    NoRoom { slot: u32, run: RunId },
+    NoRoom {
+        slot: u32,
+        run: RunId,
+    },
     /// Committed tokens, from that position on. The summary may be older than one that came before.
-    Read { key: RequestKey, summary: Box<Summary>, from: u32, tokens: Vec<TokenId>, logprobs: Vec<Logprob> },
+    Read {
+        key: RequestKey,
+        summary: Box<Summary>,
+        from: u32,
+        tokens: Vec<TokenId>,
+        logprobs: Vec<Logprob>,
+    },
     /// The gateway is to write this usage line for one that was lost. Another may write it too.
     Unbilled(Box<Unbilled>),
     CancelDone {

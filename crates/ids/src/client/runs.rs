@@ -241,7 +241,10 @@ impl Runs {
             let run = &mut self.by_slot[slot.0 as usize];
             if run.has_unsent() {
                 let length = run.pack(slot, &mut appends);
-                sent.push(Sent { run: RunId { shard: self.shard, slot, number: run.number }, length });
+                sent.push(Sent {
+                    run: RunId { shard: self.shard, slot, number: run.number },
+                    length,
+                });
             }
             run.is_queued = run.has_unsent();
             if run.is_queued {

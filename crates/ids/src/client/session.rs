@@ -213,7 +213,12 @@ impl<T> Session<T> {
     }
 
     /// Returns the next batch to send, if one is due. `time` is the latest that the table's may be.
-    pub(super) fn poll_batch(&mut self, now: Duration, lease: LeaseId, time: Option<Duration>) -> Option<Batch> {
+    pub(super) fn poll_batch(
+        &mut self,
+        now: Duration,
+        lease: LeaseId,
+        time: Option<Duration>,
+    ) -> Option<Batch> {
         // Batches of one instant leave in one write.
         if now < self.send_at()? && now != self.sent_at {
             return None;
@@ -227,7 +232,12 @@ impl<T> Session<T> {
     }
 
     /// Returns what it has sent, once in each wait, if a cancel is waiting. The leader drops copies.
-    pub(super) fn poll_copy(&mut self, now: Duration, lease: LeaseId, time: Option<Duration>) -> Option<Batch> {
+    pub(super) fn poll_copy(
+        &mut self,
+        now: Duration,
+        lease: LeaseId,
+        time: Option<Duration>,
+    ) -> Option<Batch> {
         self.copy_due_at().filter(|&at| at <= now)?;
         self.copy_at = None;
         let is_small = self.sent < BATCH_COMMANDS_MAX && !self.is_congested(now);
@@ -238,7 +248,13 @@ impl<T> Session<T> {
         self.copy_at.filter(|_| self.sent > 0 && !self.cancels.is_empty() && !self.is_hurried)
     }
 
-    fn batch(&self, now: Duration, lease: LeaseId, sent_at: Option<Duration>, places: Range<usize>) -> Batch {
+    fn batch(
+        &self,
+        now: Duration,
+        lease: LeaseId,
+        sent_at: Option<Duration>,
+        places: Range<usize>,
+    ) -> Batch {
         let first = self.first + places.start as u64;
         let commands = self.pending.range(places);
         let commands = Vec::from_iter(

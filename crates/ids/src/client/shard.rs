@@ -154,7 +154,13 @@ impl ShardClient {
         }
     }
 
-    fn handle_outcome(&mut self, now: Duration, sent: &Command, purpose: Purpose, outcome: Outcome) {
+    fn handle_outcome(
+        &mut self,
+        now: Duration,
+        sent: &Command,
+        purpose: Purpose,
+        outcome: Outcome,
+    ) {
         if let Command::Cancel { number: Some(number), .. } = *sent
             && matches!(outcome, Outcome::Done | Outcome::Restricted)
         {
@@ -213,7 +219,12 @@ impl ShardClient {
     }
 
     /// Returns the command's number, unless it has no lease to send it under.
-    pub(super) fn submit(&mut self, now: Duration, command: Command, purpose: Purpose) -> Option<u64> {
+    pub(super) fn submit(
+        &mut self,
+        now: Duration,
+        command: Command,
+        purpose: Purpose,
+    ) -> Option<u64> {
         let session = self.session.as_mut().filter(|_| !self.lease.is_over())?;
         Some(session.submit(now, command, purpose))
     }

@@ -36,7 +36,11 @@ impl Client {
 
     /// How long until the gateway must end its streams, if no renewal is acknowledged.
     pub fn lease_left(&self, now: Duration) -> Option<Duration> {
-        self.shards.iter().filter_map(|it| it.lease.stop_at()).min().map(|at| at.saturating_sub(now))
+        self.shards
+            .iter()
+            .filter_map(|it| it.lease.stop_at())
+            .min()
+            .map(|at| at.saturating_sub(now))
     }
 }
 
@@ -132,9 +136,10 @@ impl ShardClient {
 
     /// Whether a command is worth sending. It is for a second after the table has gone out of reach.
     pub(super) fn is_answering(&self, now: Duration) -> bool {
-        self.session.as_ref().filter(|_| !self.lease.is_over()).is_some_and(|it| {
-            !it.is_overflowing() && (!it.is_silent(now) || self.is_in_reach(now))
-        })
+        self.session
+            .as_ref()
+            .filter(|_| !self.lease.is_over())
+            .is_some_and(|it| !it.is_overflowing() && (!it.is_silent(now) || self.is_in_reach(now)))
     }
 
     /// Why a request is refused that can wait no longer.

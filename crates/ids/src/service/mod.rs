@@ -11,11 +11,13 @@ use std::mem;
 use std::time::Duration;
 
 use baton_protocol::CallerId;
-use baton_protocol::table::{Batch, Call, Command, Leader, LeaseId, Proposal, Reply, Standing, TableId, TableTime};
+use baton_protocol::table::{
+    Batch, Call, Command, Leader, LeaseId, Proposal, Reply, Standing, TableId, TableTime,
+};
 
 use self::queue::{Queue, end_of, skip_to};
-use crate::{Forecasts, READS_PER_CALL_MAX};
 use crate::table::{Entry, Notice, Planted, Settings, Table, UnknownRules};
+use crate::{Forecasts, READS_PER_CALL_MAX};
 
 /// After this long with no entry, a leader that is awake writes one, so that table time passes.
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(50);
@@ -113,10 +115,7 @@ impl Service {
             return;
         }
         let leads = standing.is_some_and(|it| it.leader == Leader::Me);
-        self.lead = leads.then(|| Lead {
-            queue: Queue::default(),
-            counted_until: now,
-        });
+        self.lead = leads.then(|| Lead { queue: Queue::default(), counted_until: now });
         for link in self.gateways.values_mut() {
             if earlier.map(|it| it.table) != standing.map(|it| it.table) {
                 link.answers_below = 0;
@@ -190,7 +189,10 @@ impl Service {
                 }
                 if let Some((first, outcomes)) = table.and_then(|it| it.outcomes_of(batch)) {
                     let next = first + outcomes.len() as u64;
-                    self.reply(caller, Reply::Applied { table: id, first, outcomes, is_behind: false });
+                    self.reply(
+                        caller,
+                        Reply::Applied { table: id, first, outcomes, is_behind: false },
+                    );
                     if !skip_to(batch, next) {
                         return;
                     }
@@ -258,11 +260,7 @@ impl Service {
     }
 
     /// Applies a committed entry, and answers those who wait for it here.
-    pub fn apply(
-        &mut self,
-        table: &mut Table,
-        entry: Entry,
-    ) -> Result<(), UnknownRules> {
+    pub fn apply(&mut self, table: &mut Table, entry: Entry) -> Result<(), UnknownRules> {
         if let Some(lead) = &mut self.lead {
             entry.proposals.iter().for_each(|it| lead.queue.note_applied(it));
         }

@@ -90,7 +90,8 @@ impl Queue {
 
     /// Notes the batch that is arriving, and makes its lease's earlier ones as urgent.
     fn rank(&mut self, lease: LeaseId, urgency: Urgency) {
-        let later = (Excluded((lease, urgency, u64::MAX)), Included((lease, Urgency::Other, u64::MAX)));
+        let later =
+            (Excluded((lease, urgency, u64::MAX)), Included((lease, Urgency::Other, u64::MAX)));
         let raised = Vec::from_iter(self.by_lease.extract_if(later, |_| true));
         for (_, earlier, arrival) in raised.into_iter().chain([(lease, urgency, self.arrivals)]) {
             self.by_urgency.remove(&(earlier, arrival));

@@ -71,7 +71,7 @@ impl Threads {
                     shared.suffer_fault();
                     match shared.directory.write(&write) {
                         Ok(it) => driver.post(move |shell, now| shell.replica.handle_written(now, it)),
-                        Err(error) => return _ = failed.try_send(error),
+                        Err(error) => return drop(failed.try_send(error)),
                     }
                 }
             })?;

@@ -35,7 +35,8 @@ impl Table {
             notices.push(Notice::Gateway(holder, Reply::Revoked { table, key, commands }));
         }
         let maker = self.running_maker(id);
-        notices.extend(maker.map(|it| Notice::Gateway(it, Reply::Cancelled(id, Some(self.time())))));
+        notices
+            .extend(maker.map(|it| Notice::Gateway(it, Reply::Cancelled(id, Some(self.time())))));
         let outcome = match () {
             () if !has_room => return Outcome::Full,
             () if notices.len() > told => return Outcome::Waiting,

@@ -14,7 +14,7 @@ use minicbor::{Decode, Encode};
 pub(crate) const RULES: u32 = 1;
 
 /// The earliest that a disk can hold.
-pub(crate) const FIRST_RULES: u32 = 1;
+const FIRST_RULES: u32 = 1;
 
 /// No time in an entry counts for more than ten years, so that no sum of them overflows.
 const TIME_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);

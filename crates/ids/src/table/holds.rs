@@ -27,8 +27,10 @@ impl Table {
             _ if id.unlogged.is_some() => Outcome::Expired,
             // An answer that began in this table had an ID that no earlier one knew.
             _ if now < self.head.opens_ids_at && !is_new && answer.is_none() => Outcome::Restricted,
-            (None, None) if !self.admits(open, RECORD_BYTES) => Outcome::Full,
             (_, None) => {
+                if place.is_none() && !self.admits(open, RECORD_BYTES) {
+                    return Outcome::Full;
+                }
                 self.hold(lease, open, |it| it.hold(lease, slot, false));
                 Outcome::Done
             }
@@ -53,7 +55,8 @@ impl Table {
         if self.has_expired(open, body) {
             return Outcome::Expired;
         }
-        let taken = self.records.get(id.key).filter(|it| it.answer.is_some() && !it.has_lapsed(now));
+        let taken =
+            self.records.get(id.key).filter(|it| it.answer.is_some() && !it.has_lapsed(now));
         if let Some(may_be_freed) = taken.map(|it| it.is_only_held(now)) {
             self.hold(lease, open, |it| it.hold(lease, slot, false));
             return if may_be_freed { Outcome::Waiting } else { Outcome::Conflict };

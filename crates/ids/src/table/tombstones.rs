@@ -94,7 +94,11 @@ impl Tombstones {
         while from < to {
             let end = to.min((from / parts + 1) * parts);
             let [first, after] = [from, end].map(|it| (it << (u64::BITS - PART_BITS)) as u64);
-            self.remove(Name::of_families(first, after.wrapping_sub(1)), |it| it.is_over(now), room);
+            self.remove(
+                Name::of_families(first, after.wrapping_sub(1)),
+                |it| it.is_over(now),
+                room,
+            );
             from = end;
         }
     }
