@@ -27,7 +27,7 @@ pub use announce::{Addresses, Announcement};
 pub use args::{GatewayArgs, MaxModelLen, Model, Ttft, WorkerArgs, model_name, slowdown, zone};
 pub use config::with_settings;
 pub use gateway::gateway;
-pub use ids::{IdsArgs, TableAccess, check_ids, ids, lease};
+pub use ids::{IdsArgs, TableAccess, check_ids, ids, keep_answers, lease};
 pub use nic::{command as nic_command, nic};
 pub use page_path::RdmaPort;
 pub use process::{allow_most_files, read_secret};

@@ -177,7 +177,8 @@ fn a_replica_may_come_back_at_another_ip() {
     let names = [0, 1, 2].map(|ordinal| Relay::to(&addresses[ordinal]));
     let ids = names.each_ref().map(|name| name.address.to_string()).join(",");
     let disks = Table::unfounded(0, "");
-    let start = |ordinal, listen| disks.replica_with(ordinal, &format!("--ids {ids} --listen {listen}"));
+    let start =
+        |ordinal, listen| disks.replica_with(ordinal, &format!("--ids {ids} --listen {listen}"));
     let replicas = [0, 1, 2].map(|ordinal| start(ordinal, &addresses[ordinal]));
     output(&mut baton(&format!("ids init --ids {ids}")));
     output(&mut baton(&format!("ids confirm --none-lost --ids {ids}")));
@@ -218,7 +219,8 @@ struct Move {
 
 impl Move {
     fn begin() -> Self {
-        let (table, added) = (Table::start(""), [(); 2].map(|()| format!("{}:7400", own_loopback())));
+        let (table, added) =
+            (Table::start(""), [(); 2].map(|()| format!("{}:7400", own_loopback())));
         let addresses = [&table.addresses[..], &added].concat();
         Self { table, addresses, new_machines: Table::unfounded(0, "") }
     }

@@ -65,8 +65,13 @@ impl Fleet {
         let (role, host, ids) = (ROLES[index], self.hosts[index], self.ids());
         let own_flags = match role {
             "ids" => {
-                let disk = |it: &TempDir| format!("--data-dir {0}/{index} --run-dir {0}", it.path().display());
-                format!("--ids {ids} --ordinal {index} {}", self.disks.as_ref().map(disk).unwrap_or_default())
+                let disk = |it: &TempDir| {
+                    format!("--data-dir {0}/{index} --run-dir {0}", it.path().display())
+                };
+                format!(
+                    "--ids {ids} --ordinal {index} {}",
+                    self.disks.as_ref().map(disk).unwrap_or_default()
+                )
             }
             "gateway" => format!("--ids {ids} --drain-delay 1s"),
             _ => String::new(),
