@@ -177,7 +177,7 @@ async fn inject<S: Admin>(body: Incoming, driver: &Driver<S>) -> Response<Full<B
     match driver.with(|shell, _| shell.inject(&body.to_bytes())) {
         Some(Ok(())) => say(StatusCode::OK, "injected"),
         Some(Err(error)) => say(StatusCode::BAD_REQUEST, &error.to_string()),
-        None => say(StatusCode::FORBIDDEN, "only a decode node started with --faults takes faults"),
+        None => say(StatusCode::FORBIDDEN, "only a worker or a replica with --faults takes faults"),
     }
 }
 

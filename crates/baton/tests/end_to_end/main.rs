@@ -4,6 +4,7 @@
 //! quickly things happen is for `baton bench` and `baton chaos` to judge.
 
 mod anthropic;
+mod bad_disks;
 mod bad_input;
 mod chat;
 mod classes;

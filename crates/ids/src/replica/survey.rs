@@ -169,7 +169,8 @@ impl Replica {
         } else {
             format!(
                 "only {} of the {} disks have the table: bring back the others, or run `baton ids \
-                 trust` to go on with what those have. If `baton ids init` was interrupted, run it again",
+                 trust` to go on with what those have, or `baton ids init --discard` to begin anew. If \
+                 `baton ids init` was interrupted, run it again",
                 answers.disks(),
                 self.settings.replicas
             )
