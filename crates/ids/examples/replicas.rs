@@ -19,7 +19,9 @@ use anyhow::{Context, Result};
 use baton_ids::replica::Settings;
 use baton_ids::shell::{self, LinkEvent, Options, ReplicaLink, keep_link, operator};
 use baton_protocol::table::{Append, Appends, Batch, Call, Command, Id, Leader, LeaseId, Lessee};
-use baton_protocol::table::{Open, Order, Outcome, Proposal, Reply, Shard, Slot, Standing, TableId};
+use baton_protocol::table::{
+    Open, Order, Outcome, Proposal, Reply, Shard, Slot, Standing, TableId,
+};
 use baton_protocol::{BodyDigest, RequestKey, Tenant};
 use baton_runtime::{Mutex, Secret, net, single_threaded_runtime};
 use clap::Parser;
@@ -105,7 +107,8 @@ impl Gateway {
         let request = |_| {
             let key = RequestKey(rand::random());
             let id = Id { tenant: Tenant([key.0[0]; 16]), key, unlogged: None };
-            let (slot, body, tokens_max) = (Slot(0), Some(BodyDigest(key.0)), tokens.len() as u32 / 4);
+            let (slot, body, tokens_max) =
+                (Slot(0), Some(BodyDigest(key.0)), tokens.len() as u32 / 4);
             let mut appends = Appends::default();
             appends.push(&Append { slot, is_first: true, tokens, ..Append::default() });
             [
@@ -160,7 +163,9 @@ impl Load {
                 for outcome in outcomes.iter().skip((gateway.acknowledged - first) as usize) {
                     let is_right = match outcome {
                         Outcome::Appended(rejected) => rejected.is_empty(),
-                        it => matches!(it, Outcome::Done | Outcome::Opened(_) | Outcome::Renewed(_)),
+                        it => {
+                            matches!(it, Outcome::Done | Outcome::Opened(_) | Outcome::Renewed(_))
+                        }
                     };
                     assert!(is_right, "a command got {outcome:?}");
                     gateway.acknowledged += 1;
@@ -232,7 +237,12 @@ async fn until_ready(replica: &mut Child) -> Result<()> {
 }
 
 /// Kills that replica, and says how long its successor took to be ready.
-async fn restart(replica: &mut Child, ordinal: usize, ids: &[String], dir: &Path) -> Result<Duration> {
+async fn restart(
+    replica: &mut Child,
+    ordinal: usize,
+    ids: &[String],
+    dir: &Path,
+) -> Result<Duration> {
     replica.kill()?;
     while replica.try_wait()?.is_none() {
         sleep(BATCH_EVERY).await;
@@ -292,7 +302,8 @@ async fn measure(args: Args) -> Result<()> {
     let ids = ports.map(|it| Ok(it.local_addr()?.to_string())).collect::<Result<Arc<[_]>>>()?;
     let disks = tempfile::tempdir_in(&args.dir)?;
     let dir = disks.path();
-    let mut replicas = (0..args.replicas).map(|it| spawn(it, &ids, dir)).collect::<Result<Vec<_>>>()?;
+    let mut replicas =
+        (0..args.replicas).map(|it| spawn(it, &ids, dir)).collect::<Result<Vec<_>>>()?;
     operator::init(&ids, 1, &Secret::new(SECRET), false).await?;
     for replica in &mut replicas {
         until_ready(replica).await?;

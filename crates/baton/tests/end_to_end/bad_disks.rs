@@ -101,7 +101,8 @@ fn p2_and_p5_hold_while_every_sync_takes_300_ms_and_a_leader_is_still_elected() 
 #[test]
 fn a_replica_takes_no_fault_unless_it_was_started_for_that() {
     let table = Table::of(1, "");
-    let refusal = call_admin(&table.replicas[0].admin, "POST /fault", r#"{"sync_ms":1,"for_ms":1}"#);
+    let refusal =
+        call_admin(&table.replicas[0].admin, "POST /fault", r#"{"sync_ms":1,"for_ms":1}"#);
     assert!(refusal.unwrap_err().to_string().contains("--faults"));
 }
 
@@ -113,7 +114,11 @@ fn no_delivered_token_is_lost_though_every_replica_is_killed_again_and_again() {
     let mut streams = Streams::open(&apis);
     for round in 0..30 {
         sleep(Duration::from_micros(rand::random_range(0..150_000)));
-        stage.table.restart(&[0, 1, 2], |table| if round % 2 == 0 { table.cut_power() });
+        stage.table.restart(&[0, 1, 2], |table| {
+            if round % 2 == 0 {
+                table.cut_power()
+            }
+        });
     }
     streams.assert_finish();
     streams.assert_kept(apis[0]);
@@ -174,8 +179,12 @@ fn a_write_to_a_full_disk_ends_the_replica_which_starts_again_once_there_is_room
         cat log && rm disk/neighbour
         $replica & "$0" ids confirm $1 && kill $!"#;
     let mut command = in_namespace();
-    let said = output(command.args([script, BATON, &ids]).env("BATON_SECRET", SECRET).current_dir(&root));
+    let said =
+        output(command.args([script, BATON, &ids]).env("BATON_SECRET", SECRET).current_dir(&root));
     let table = said.split_whitespace().nth(1).unwrap();
     assert!(said.contains("exited with 1") && said.contains("a write failed"), "{said}");
-    assert!(said.contains("No space left") && said.contains(&format!("{table} is confirmed")), "{said}");
+    assert!(
+        said.contains("No space left") && said.contains(&format!("{table} is confirmed")),
+        "{said}"
+    );
 }

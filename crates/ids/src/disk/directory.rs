@@ -105,7 +105,10 @@ impl Directory {
             }
         }
         let space = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(Written { kind: write.kind(), free_bytes: space.f_bavail.saturating_mul(space.f_frsize) })
+        Ok(Written {
+            kind: write.kind(),
+            free_bytes: space.f_bavail.saturating_mul(space.f_frsize),
+        })
     }
 
     /// It opens the file each time, and so notices if that has been removed or cut short.

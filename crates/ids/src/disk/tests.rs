@@ -125,7 +125,9 @@ fn run_in(root: &Path) -> Option<(u64, bool)> {
     let found = stored.contents.as_ref().map(|it| (it.state.last.index, it.is_proven));
     let mut replica = Replica::new(Settings::new(0, 1), 0, stored).unwrap();
     replica.found(TableId(1));
-    run(&mut replica, 200, |it, now, write| it.handle_written(now, directory.write(&write).unwrap()));
+    run(&mut replica, 200, |it, now, write| {
+        it.handle_written(now, directory.write(&write).unwrap())
+    });
     found
 }
 

@@ -321,7 +321,8 @@ impl Consensus {
     /// Asks the one with the longest log, of those given, to lead. It proposes nothing meanwhile.
     pub fn hand_over(&mut self, willing: impl Iterator<Item = usize>) {
         let progress = self.node.raft.prs();
-        let successor = willing.map(raft_id).max_by_key(|&id| progress.get(id).map(|it| it.matched));
+        let successor =
+            willing.map(raft_id).max_by_key(|&id| progress.get(id).map(|it| it.matched));
         if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {
             self.node.transfer_leader(successor);
         }

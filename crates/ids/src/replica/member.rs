@@ -126,8 +126,10 @@ impl Member {
         if self.is_disk_lagging {
             Err("its disk hangs, or is far slower than the others': check or replace it")
         } else if self.last_commit.1 >= UNREADY_AFTER + 3 * self.sync_time.min(UNREADY_AFTER) {
-            Err("it sees no commits: check that a majority of --ids run, can reach each other, and \
-                 can write to their disks")
+            Err(
+                "it sees no commits: check that a majority of --ids run, can reach each other, and \
+                 can write to their disks",
+            )
         } else if self.behind_for >= UNREADY_AFTER {
             Err("it is writing or giving a snapshot, or catching up after one, and could not lead")
         } else {

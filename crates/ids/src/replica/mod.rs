@@ -35,8 +35,8 @@ use std::time::Duration;
 
 use baton_protocol::CallerId;
 use baton_protocol::table::{Call, Reply, Standing, TableId};
-use rand::rngs::SmallRng;
 use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use self::consensus::Consensus;
 use self::copy::Taking;
@@ -252,7 +252,8 @@ impl Replica {
             }
         }
         let voter = self.member.as_ref().filter(|_| self.stage != Stage::Asking);
-        self.sleep.end = self.sleep.start + TICK * voter.map_or(1, |it| it.consensus.ticks_to_sleep());
+        self.sleep.end =
+            self.sleep.start + TICK * voter.map_or(1, |it| it.consensus.ticks_to_sleep());
         mem::take(&mut self.actions)
     }
 
@@ -425,7 +426,9 @@ impl Replica {
             Some(consensus) if is_synced => {
                 consensus.begin_write();
                 consensus.end_write();
-                return if consensus.has_released() { self.settle(now) };
+                return if consensus.has_released() {
+                    self.settle(now)
+                };
             }
             Some(consensus) => {
                 consensus.begin_write();
@@ -453,6 +456,7 @@ impl Replica {
 
     fn send(&mut self, to: usize, body: Body) {
         let (from, history, lives) = (self.settings.ordinal, self.history(), self.lives);
-        self.actions.push(Action::Send(to, PeerMessage { from, history, lives, body: body.into() }));
+        self.actions
+            .push(Action::Send(to, PeerMessage { from, history, lives, body: body.into() }));
     }
 }

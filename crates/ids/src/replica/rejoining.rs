@@ -163,7 +163,9 @@ impl Replica {
     /// Moves on to the next stage if it can. It heeds later answers too, since the only replica that had
     /// the best log of the first ones may be gone.
     pub(super) fn rejoin(&mut self) {
-        let Some(history) = self.history().filter(|_| self.stage != Stage::CaughtUp) else { return };
+        let Some(history) = self.history().filter(|_| self.stage != Stage::CaughtUp) else {
+            return;
+        };
         let past = self.answers(history).past();
         let consensus = &mut self.member.as_mut().expect("it has a history").consensus;
         let floor = match (self.stage.floor(), past) {

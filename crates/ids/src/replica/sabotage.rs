@@ -40,6 +40,7 @@ impl Mistake {
 
 impl Replica {
     /// Makes its table break the rule of answers.
+    #[cfg(feature = "sabotage")]
     pub fn plant(&mut self, mistake: crate::RuleMistake) {
         self.service.plant(mistake);
     }
@@ -71,7 +72,11 @@ impl Replica {
                     Mistake::KeepOldTerm => answer.term = 0,
                     Mistake::CountItself if self.stage == Stage::Asking => {
                         let synced = Some(State { term: 0, last: Position::default(), ..*answer });
-                        self.peers.hear(me, None, Hello { synced, rules: hello.rules, ..Hello::default() });
+                        self.peers.hear(
+                            me,
+                            None,
+                            Hello { synced, rules: hello.rules, ..Hello::default() },
+                        );
                     }
                     _ => {}
                 }

@@ -116,9 +116,9 @@ impl Replica {
     pub fn readiness(&self) -> Result<(), String> {
         match (&self.member, self.stage) {
             _ if self.is_draining => Err("it is stopping".into()),
-            (Some(member), Stage::CaughtUp) => member.readiness().map_err(|reason| {
-                self.complaint_of_other_table().unwrap_or_else(|| reason.into())
-            }),
+            (Some(member), Stage::CaughtUp) => member
+                .readiness()
+                .map_err(|reason| self.complaint_of_other_table().unwrap_or_else(|| reason.into())),
             (None, _) if self.survey().table.is_some() => Err("it is copying the table".into()),
             _ => Err(self.complaint_of_other_table().unwrap_or_else(|| self.complaint_of_wait())),
         }

@@ -89,7 +89,9 @@ struct Contact {
 
 impl Surveyor {
     fn of_each(addresses: &[String], count: u16, secret: &Secret) -> Vec<Self> {
-        (0..count).map(|index| Self::new(addresses.into(), Shard { index, count }, secret)).collect()
+        (0..count)
+            .map(|index| Self::new(addresses.into(), Shard { index, count }, secret))
+            .collect()
     }
 
     fn new(addresses: Arc<[String]>, shard: Shard, secret: &Secret) -> Self {
@@ -98,7 +100,8 @@ impl Surveyor {
         let contacts = addresses[ordinals.clone()].iter().map(contact).collect::<Vec<_>>();
         let (contacts, mut links) = (Arc::new(Mutex::new(contacts)), JoinSet::new());
         for (place, ordinal) in ordinals.clone().enumerate() {
-            let (addresses, secret, contacts) = (addresses.clone(), secret.clone(), contacts.clone());
+            let (addresses, secret, contacts) =
+                (addresses.clone(), secret.clone(), contacts.clone());
             links.spawn(async move {
                 let on_event = |event| {
                     let contact = &mut contacts.lock()[place];
@@ -122,7 +125,8 @@ impl Surveyor {
         let (fresh, mut has_begun) = (TableId(rand::random()), false);
         self.began = None;
         loop {
-            let failure = if has_begun { "the new table has elected no leader" } else { ALL_MUST_ANSWER };
+            let failure =
+                if has_begun { "the new table has elected no leader" } else { ALL_MUST_ANSWER };
             let surveys = self.poll(failure).await?;
             let used = surveys.iter().filter(|it| it.is_used).find_map(|it| it.table);
             if let Some(table) = used.filter(|_| !discard && !has_begun) {
@@ -132,7 +136,8 @@ impl Surveyor {
                 continue;
             }
             has_begun = true;
-            let Some(table) = (if discard { Some(fresh) } else { self.only_table(&surveys)? }) else {
+            let Some(table) = (if discard { Some(fresh) } else { self.only_table(&surveys)? })
+            else {
                 // The first alone takes a new name, so that two commands at once found one table.
                 self.direct(Directive::Found(surveys[0], fresh));
                 continue;
@@ -167,7 +172,8 @@ impl Surveyor {
             self.error("none of the replicas that answer has a table: `baton ids init` founds one")
         })?;
         loop {
-            let failure = "the replicas are trusted, but have no leader yet: their /health says why";
+            let failure =
+                "the replicas are trusted, but have no leader yet: their /health says why";
             let surveys = self.poll(failure).await?;
             if leaders_table(&surveys).is_some() {
                 let absent = (0..self.replicas()).filter(|&it| !trust.includes(it));

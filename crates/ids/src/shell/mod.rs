@@ -92,7 +92,8 @@ pub fn start(
                 let now = driver.now();
                 driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
             };
-            let (me, its) = (Dialler::Replica(settings.shard.count), settings.place_in_list(ordinal));
+            let (me, its) =
+                (Dialler::Replica(settings.shard.count), settings.place_in_list(ordinal));
             links::keep(me, &addresses, its, &secret, on_event, |_| ()).await;
         });
     }

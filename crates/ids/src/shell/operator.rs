@@ -24,7 +24,8 @@ pub async fn status(addresses: &[String], shard: Shard, secret: &Secret) -> io::
     let mut has_leader = false;
     let pick = move |reply| match reply {
         Reply::Standing(standing) => {
-            has_leader = standing.is_some_and(|it| it.shard == shard && it.leader != Leader::Unknown);
+            has_leader =
+                standing.is_some_and(|it| it.shard == shard && it.leader != Leader::Unknown);
             None
         }
         Reply::Status(status) => has_leader.then_some(*status),
@@ -47,7 +48,8 @@ pub async fn order(
         _ => None,
     };
     let call = Call::Propose(table, Proposal::Order(number, order));
-    ask(addresses, shard, secret, call, pick, &format!("table {table} did not commit the order")).await
+    ask(addresses, shard, secret, call, pick, &format!("table {table} did not commit the order"))
+        .await
 }
 
 /// Repeats a call to every replica of the shard, until `pick` takes a reply. Each link has a clone of `pick`.
@@ -91,7 +93,8 @@ async fn ask<T: Send + 'static>(
     }
     timeout(TIMEOUT, answers.recv()).await.ok().flatten().ok_or_else(|| {
         let causes = String::from_iter(causes.lock().iter().flatten().cloned());
-        let advice = "check --ids, --shards, the cluster secret, and that a majority of the replicas run";
+        let advice =
+            "check --ids, --shards, the cluster secret, and that a majority of the replicas run";
         io::Error::new(io::ErrorKind::TimedOut, format!("{failure}: {advice}{causes}"))
     })
 }

@@ -70,7 +70,9 @@ impl Threads {
                 for write in writes {
                     shared.suffer_fault();
                     match shared.directory.write(&write) {
-                        Ok(it) => driver.post(move |shell, now| shell.replica.handle_written(now, it)),
+                        Ok(it) => {
+                            driver.post(move |shell, now| shell.replica.handle_written(now, it))
+                        }
                         Err(error) => return drop(failed.try_send(error)),
                     }
                 }

@@ -6,6 +6,15 @@ use baton_protocol::{BodyDigest, Tenant};
 use super::{Conditions, GATEWAY, NEVER, TABLE, World, calls_with, ms};
 
 impl World {
+    /// With a gateway that has its lease, and sends nothing unasked.
+    fn idle(conditions: Conditions, seed: u64) -> Self {
+        let mut world = Self::new(conditions, seed);
+        world.run_until(1_000, |it| it.next_command > 0);
+        world.conditions.opens_per_call = 0;
+        world.run(100);
+        world
+    }
+
     /// The longest time with no commit, within the next `time`.
     fn longest_stall(&mut self, time: u64) -> u64 {
         let (mut last, mut longest) = ((self.judge.committed(), self.now), 0);
@@ -41,7 +50,7 @@ impl World {
 
 /// Opens an ID, gives it an answer with those bytes for tokens, and closes it.
 fn answer(name: u64, tokens: &[u8]) -> Vec<Command> {
-    let (slot, id) = (Slot(0), Id::new(Tenant([0; 16]), &name.to_string()));
+    let (slot, id) = (Slot(0), Id::new(Tenant([1; 16]), &name.to_string()));
     let (body, tokens_max) = (Some(BodyDigest([0; 16])), tokens.len() as u32 / 4);
     let mut appends = Appends::default();
     appends.push(&Append { slot, is_first: true, tokens, ..Append::default() });
@@ -50,10 +59,6 @@ fn answer(name: u64, tokens: &[u8]) -> Vec<Command> {
         Command::Append(appends),
         Command::Close { slot, was_admitted: true },
     ]
-}
-
-fn idle(replicas: usize) -> Conditions {
-    Conditions { opens_per_call: 0, ..Conditions::of(replicas) }
 }
 
 /// An idle leader writes an entry every 50 ms, at its next heartbeat.
@@ -91,7 +96,7 @@ fn a_leader_outlasts_a_hang_of_every_disk_and_commits_nothing_meanwhile() {
 #[test]
 fn a_table_whose_every_sync_takes_300_ms_keeps_its_leader_and_elects_the_next() {
     for (replicas, seed) in [3, 5].into_iter().flat_map(|it| (0..30).map(move |seed| (it, seed))) {
-        let mut world = World::new(idle(replicas), seed);
+        let mut world = World::idle(Conditions::of(replicas), seed);
         let [leader] = world.from_leader();
         let term = world.replica(leader).standing().unwrap().term;
         world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(300));
@@ -111,9 +116,9 @@ fn a_table_whose_every_sync_takes_300_ms_keeps_its_leader_and_elects_the_next() 
 #[test]
 fn compaction_bounds_every_disk_and_pauses_no_leader() {
     for replicas in [3, 5] {
-        let mut conditions = idle(replicas);
+        let mut conditions = Conditions::of(replicas);
         conditions.settings.compact_after_bytes = 64 << 10;
-        let mut world = World::new(conditions, 0);
+        let mut world = World::idle(conditions, 0);
         world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(2));
         let [leader] = world.from_leader();
         for name in 0..2_000 {
@@ -131,9 +136,9 @@ fn compaction_bounds_every_disk_and_pauses_no_leader() {
 #[test]
 fn disks_that_fill_together_give_busy_and_then_room_again() {
     for replicas in [1, 3, 5] {
-        let mut conditions = idle(replicas);
+        let mut conditions = Conditions::of(replicas);
         conditions.settings.keep_answers = ms(0);
-        let mut world = World::new(conditions, 0);
+        let mut world = World::idle(conditions, 0);
         world.machines.iter_mut().for_each(|it| it.disk.capacity_bytes = 2 << 20);
         world.run(500);
         let (mut served, mut refused) = (0, 0);
@@ -153,13 +158,13 @@ fn disks_that_fill_together_give_busy_and_then_room_again() {
 fn an_answer_leaves_every_disk_of_an_idle_table_in_time() {
     const TOKENS: &[u8] = b"what a user was told";
     for replicas in [1, 3, 5] {
-        let mut conditions = idle(replicas);
+        let mut conditions = Conditions::of(replicas);
         (conditions.settings.keep_answers, conditions.settings.purge_within) = (ms(0), ms(30_000));
-        let mut world = World::new(conditions, 0);
+        let mut world = World::idle(conditions, 0);
         world.execute(100, answer(0, TOKENS));
         world.run(60_000);
         assert!(world.machines.iter().all(|it| it.disk.holds(TOKENS)));
-        let key = Id::new(Tenant([0; 16]), "0").key;
+        let key = Id::new(Tenant([1; 16]), "0").key;
         world.run_until(5_000, |it| it.replica(0).table().unwrap().summary(key).is_none());
         world.run_until(30_000, |it| it.machines.iter().all(|it| !it.disk.holds(TOKENS)));
     }

@@ -53,7 +53,8 @@ impl Faults {
 
     fn kill(&mut self, world: &mut World, victim: usize) {
         let down_for = draw(&mut world.random, 1, 500) * u64::from(world.one_in(2));
-        let others = world.ordinals().filter(|&it| it != victim && world.machines[it].has_forgotten);
+        let others =
+            world.ordinals().filter(|&it| it != victim && world.machines[it].has_forgotten);
         let may_forget = others.count() < world.machines.len() / 2;
         let image = self.images[victim].choose(&mut world.random);
         match (world.random.random_range(0..16), image) {
@@ -90,7 +91,9 @@ fn change_network(world: &mut World) {
     }
     (world.cuts, world.filter) = match world.one_in(2) {
         true => (links, None),
-        false => (Vec::new(), Some(Box::new(move |from, to, _: &_| links.contains(&(from, to))) as _)),
+        false => {
+            (Vec::new(), Some(Box::new(move |from, to, _: &_| links.contains(&(from, to))) as _))
+        }
     };
 }
 
@@ -107,7 +110,8 @@ fn trouble_disk(world: &mut World, victim: usize) {
 
 fn mend(disk: &mut MemoryDisk) {
     let MemoryDisk { sync_time, hangs_until, capacity_bytes, .. } = MemoryDisk::new(0);
-    (disk.sync_time, disk.hangs_until, disk.capacity_bytes) = (sync_time, hangs_until, capacity_bytes);
+    (disk.sync_time, disk.hangs_until, disk.capacity_bytes) =
+        (sync_time, hangs_until, capacity_bytes);
 }
 
 pub(super) fn simulate(seed: u64, mistake: Option<Mistake>) -> Counts {

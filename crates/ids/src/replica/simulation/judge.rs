@@ -44,7 +44,8 @@ impl Judge {
         }
         let consensus = &member.consensus;
         let (log, term, committed) = (consensus.log(), consensus.term(), consensus.committed());
-        if consensus.is_leader() {
+        // A lone replica leads before its disk has that term, and commits nothing until then.
+        if consensus.is_leader() && replica.store.synced().is_some_and(|it| it.term == term) {
             let me = (ordinal, replica.lives[ordinal]);
             demand(*self.leaders.entry(term).or_insert(me) == me, TWO_LEADERS);
             let mut earlier = self.committed.values().rev().filter(|(_, since)| *since < term);
@@ -54,7 +55,8 @@ impl Judge {
             demand(earlier.next().is_none_or(has), ENTRY_LOST);
         }
         let seen = std::mem::replace(&mut self.seen[ordinal], committed);
-        for entry in (consensus.first_index().max(seen + 1)..=committed).flat_map(|it| log.get(it)) {
+        for entry in (consensus.first_index().max(seen + 1)..=committed).flat_map(|it| log.get(it))
+        {
             let (first, since) =
                 self.committed.entry(entry.index).or_insert_with(|| (entry.clone(), term));
             demand(first == entry, ENTRY_CHANGED);

@@ -10,7 +10,7 @@ mod mistakes;
 mod rejoining;
 
 use std::collections::BTreeMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{DefaultHasher, Hash};
 use std::time::Duration;
 
 use baton_protocol::table::{Batch, Call, Command, Id, LeaseId, Lessee, Open, Order, Proposal};
@@ -237,7 +237,11 @@ impl World {
         if !self.run_while_not(limit, is_done) {
             for it in self.machines.iter().flat_map(|it| &it.replica) {
                 let (ordinal, stage, ends) = (it.settings.ordinal, it.stage, it.log_ends());
-                println!("{ordinal}: {stage:?}, {:?}, {ends:?}, {:?}", it.standing(), it.readiness());
+                println!(
+                    "{ordinal}: {stage:?}, {:?}, {ends:?}, {:?}",
+                    it.standing(),
+                    it.readiness()
+                );
             }
             panic!("not within {limit} ms, with {:?} and {:?}", self.conditions, self.slow_links);
         }
@@ -369,7 +373,11 @@ fn calls(table: TableId, first: u64, opens: u64) -> impl Iterator<Item = Call> {
 }
 
 /// A renewal with that number, and then those commands.
-fn calls_with(table: TableId, first: u64, mut commands: Vec<Command>) -> impl Iterator<Item = Call> {
+fn calls_with(
+    table: TableId,
+    first: u64,
+    mut commands: Vec<Command>,
+) -> impl Iterator<Item = Call> {
     let lease = GATEWAY.1;
     let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
     commands.insert(0, Command::Renew(Vec::new()));

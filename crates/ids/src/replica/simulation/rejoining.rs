@@ -41,7 +41,8 @@ fn a_table_that_a_minority_has_founded_waits_for_the_rest_of_init() {
 
 #[test]
 fn a_table_commits_at_once_after_a_power_cut_of_all_its_replicas() {
-    for (replicas, seed) in [1, 3, 5].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
+    for (replicas, seed) in [1, 3, 5].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed)))
+    {
         let mut world = World::new(Conditions::of(replicas), seed);
         world.run(500 + seed);
         world.ordinals().for_each(|it| world.kill(it, 10_000).cut_power());
@@ -89,7 +90,8 @@ fn three_lost_disks_stop_the_table_until_an_operator_trusts_the_other_two() {
         let [_, lost @ .., _] = world.from_leader::<5>();
         for ordinal in lost {
             let disk = world.forget(ordinal, 0);
-            while is_damaged && disk.start(Settings::new(ordinal, 5), 0).unwrap().table().is_some() {
+            while is_damaged && disk.start(Settings::new(ordinal, 5), 0).unwrap().table().is_some()
+            {
                 disk.damage();
             }
             if !is_damaged {
