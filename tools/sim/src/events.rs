@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId};
-use baton_ids::replica::PeerMessage;
-use baton_protocol::{Call, Member, Reply, peer, table};
+use baton_ids::replica::{PeerMessage, Trust};
+use baton_protocol::{Call, Member, Reply, table};
 use baton_transport::verbs;
 
 use crate::faults::Operation;
@@ -69,6 +69,8 @@ pub(crate) enum Input {
 
     // To a replica.
     FromOperator(table::Call),
+    Found(table::TableId),
+    Trust(Trust),
 
     // To a NIC.
     Inject(baton_transport::Fault),
@@ -82,9 +84,6 @@ pub(crate) enum Frame {
     Connected,
     Call(Call),
     Reply(Reply),
-    /// Between two gateways.
-    ToPeer(peer::Call),
-    FromPeer(peer::Reply),
     /// Between a gateway and a replica.
     ToTable(table::Call),
     FromTable(table::Reply),

@@ -7,25 +7,26 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_lab::check::{CANCEL_LIMIT, FIRST_TOKEN_LIMIT};
-use baton_lab::record::{Cancel, Connection, ErrorCode, Fate, Outcome, Record};
+use baton_lab::check::CANCEL_LIMIT;
+use baton_lab::record::{Cancel, Connection, ErrorCode, Outcome, Record};
+use baton_lab::traffic::PlanId;
+use baton_protocol::table::{Id, Shard};
+use rustc_hash::FxHashMap;
 
 use crate::Scenario;
+use crate::clients::Naming;
 use crate::faults::{Fault, Harm};
 use crate::history::{History, Tenure};
 use crate::ids::ProcessId;
-use crate::reach::{RECOVERY, Reach};
-use crate::setup::Engine;
+use crate::reach::{EXCHANGE, RECOVERY, Reach};
 use crate::spans::Spans;
+use crate::world::World;
 
-/// For so long after its gateway is lost, a stream can be resumed without being generated again.
-const RESUMABLE: Duration = Duration::from_secs(30);
+/// For so long a stream waits for the table.
+const TABLE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// For so long a stream waits for workers, before it ends with an error and does not hang.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// For so long after a stream is placed anew, a token may still be from its earlier place.
-const TOKENS_IN_FLIGHT: Duration = Duration::from_millis(50);
 
 /// For how long a cancel must be remembered, and an ID after its request has ended.
 pub(crate) const MEMORY: Duration = Duration::from_secs(60);
@@ -33,12 +34,34 @@ pub(crate) const MEMORY: Duration = Duration::from_secs(60);
 pub(crate) struct Excuses<'a> {
     pub(crate) scenario: &'a Scenario,
     pub(crate) history: &'a History,
-    pub(crate) reach: Reach<'a>,
+    namings: &'a FxHashMap<PlanId, Naming>,
+    /// One for each shard.
+    shards: Vec<Reach<'a>>,
 }
 
 impl<'a> Excuses<'a> {
-    pub(crate) fn new(scenario: &'a Scenario, history: &'a History) -> Self {
-        Self { scenario, history, reach: Reach::new(&scenario.setup, history) }
+    pub(crate) fn new(scenario: &'a Scenario, world: &'a World) -> Self {
+        let (setup, history) = (&scenario.setup, &world.history);
+        let shards = (0..setup.table.shards).map(|it| Reach::new(setup, history, it)).collect();
+        Self { scenario, history, namings: &world.clients.namings, shards }
+    }
+
+    /// The ID that was made up for the connection, if it brought none.
+    fn made_up(&self, record: &Record, connection: &Connection) -> Option<Id> {
+        self.namings[&record.id].made_up.filter(|_| connection.sent == record.connections[0].sent)
+    }
+
+    /// Of the shard that has the connection's ID.
+    pub(crate) fn reach(&self, record: &Record, connection: &Connection) -> &Reach<'a> {
+        self.shard_with(self.made_up(record, connection).unwrap_or(self.namings[&record.id].id()))
+    }
+
+    fn shard_with(&self, id: Id) -> &Reach<'a> {
+        &self.shards[usize::from(Shard::of(id.key, self.shards.len() as u16).index)]
+    }
+
+    pub(crate) fn is_unlogged(&self, record: &Record) -> bool {
+        self.namings[&record.id].is_unlogged()
     }
 
     /// The faults that the fleet may have felt in that time.
@@ -47,9 +70,9 @@ impl<'a> Excuses<'a> {
     }
 
     /// What is left of that time without what can hold up the connection's stream. Other gateways'
-    /// faults never can. The table's can only if the stream has to move: for a fault, or for a retry.
+    /// faults never can, nor can the table's hold up an answer that is unlogged.
     /// - promises.md: "Within 10 s after an overload or a fault, the fleet is itself again"
-    /// - id-table.md: "It cannot move"
+    /// - promises.md: "A stream waits 30 s for the table"
     pub(crate) fn calm_parts(
         &self,
         record: &Record,
@@ -57,170 +80,73 @@ impl<'a> Excuses<'a> {
         time: Range<Duration>,
     ) -> Vec<Range<Duration>> {
         let gateway = ProcessId(connection.gateway);
-        let faults = self
-            .history
-            .faults
-            .iter()
-            .filter(|it| self.concerns_streams(it, gateway, record.model));
-        let faults = Spans::from_iter(faults.map(|it| it.during.start..it.healed_at() + RECOVERY));
-        let must_move = |span: &Range<Duration>| {
-            let is_open_then = |it: &Connection| {
-                it.sent <= span.end
-                    && span.start <= it.ended.max(self.scenario.read_at(it)) + RECOVERY
-            };
-            faults.meet(span)
-                || record
-                    .connections
-                    .iter()
-                    .any(|it| !std::ptr::eq(it, connection) && is_open_then(it))
-        };
-        let stills = self.unswappable(gateway);
-        let waits = stills.iter().filter(must_move);
-        Spans::from_iter(faults.iter().chain(waits)).gaps(&time)
-    }
-
-    /// When that gateway may be unable to swap an answer's owner.
-    fn unswappable(&self, gateway: ProcessId) -> Spans {
-        self.reach.hindrances(gateway).iter().chain(self.reach.refusing_ids().iter()).collect()
+        let faults = self.history.faults.iter();
+        let faults = faults.filter(|it| self.concerns_streams(it, gateway, record.model));
+        let faults = faults.map(|it| it.during.start..it.healed_at() + RECOVERY);
+        let waits = self.reach(record, connection).delays(gateway);
+        let waits = waits.iter().filter(|_| !self.is_unlogged(record));
+        Spans::from_iter(faults.chain(waits)).gaps(&time)
     }
 
     /// Whether a fault is reason for `busy` or `unavailable` before the first token.
     /// - promises.md: "Within 10 s after an overload or a fault, the fleet is itself again"
-    /// - promises.md: "While a gateway cannot reach the table, or the table is new"
+    /// - promises.md: "While a gateway cannot reach"
     pub(crate) fn may_refuse(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, time) = (ProcessId(connection.gateway), connection.sent..connection.ended);
-        let first = &record.connections[0];
-        let is_made_up = self.scenario.script(record).brings_no_id;
-        let brings_an_id = !is_made_up || !std::ptr::eq(connection, first);
-        // Duplicates at one gateway share a request, and so its wait for the table.
-        // A resume needs no word from its ID's maker.
-        let mut joined = record.connections.iter().filter(|it| {
-            (it.gateway, it.resumed_at) == (gateway.0, 0)
-                && (it.ended == time.end || (it.tokens == 0 && time.contains(&it.ended)))
-        });
         let is_felt = |it: &&Fault| {
             let is_a_gateways = it.victim().is_some_and(|it| self.scenario.setup.is_gateway(it));
             it.is_felt(&time, if is_a_gateways { it.recovery() } else { RECOVERY })
         };
-        let is_unavailable = connection.outcome == Outcome::Error(ErrorCode::Unavailable);
-        let has_no_lease = self.history.tenure(gateway, time.end).is_some_and(|it| {
-            self.reach.may_lack_a_lease(it, time.start) || it.lapsed_at <= time.end
-        });
-        self.history
-            .faults
-            .iter()
-            .filter(is_felt)
-            .any(|it| self.concerns_streams(it, gateway, record.model))
-            || (is_unavailable && has_no_lease)
-            || (is_unavailable
-                && brings_an_id
-                && (self.reach.hindrances(gateway).meet(&time)
-                    || self.reach.refusing_ids().meet(&time)
-                    || (is_made_up
-                        && joined.any(|it| self.may_be_unannounced(record, &(it.sent..time.end))))))
+        let mut faults = self.history.faults.iter().filter(is_felt);
+        let has_no_lease = self
+            .history
+            .tenure(gateway, time.end)
+            .is_some_and(|it| self.may_lack_a_lease(it, time.start) || it.lapsed_at <= time.end);
+        let has_no_table = self.made_up(record, connection).is_none()
+            && self.reach(record, connection).hindrances(gateway).meet(&time);
+        faults.any(|it| self.concerns_streams(it, gateway, record.model))
+            || (connection.outcome == Outcome::Error(ErrorCode::Unavailable)
+                && (has_no_lease || has_no_table))
     }
 
-    /// Whether no log of the answer may be within reach. A sampled answer's retry is then an error. The
-    /// fake model's is late, if generating the answer again takes longer than a first token may.
-    /// - known-issues.md: "a_sampled_answer_with_no_backup_outlives_its_gateway_and_its_decode"
-    /// - promises.md: "For 30 s after a gateway dies or is cut off"
-    /// - known-issues.md: "a resume waits longer than Z3 or P5 allow"
-    pub(crate) fn may_have_nothing_left(&self, record: &Record, retry: &Connection) -> bool {
-        let (setup, gateway) = (&self.scenario.setup, ProcessId(retry.gateway));
-        let is_lost_since = |since: Duration| {
-            self.faults_in(since..retry.ended)
-                .any(|it| self.concerns_streams(it, gateway, record.model))
-        };
-        match setup.engine {
-            Engine::Fake => {
-                setup.profile.step(1, 0) * retry.resumed_at > FIRST_TOKEN_LIMIT / 2
-                    && resumed_from(record, retry).is_some_and(|it| {
-                        retry.ended > it.last_token + RESUMABLE || is_lost_since(it.last_token)
-                    })
-            }
-            // A gateway that has had the answer keeps its log, so that one must be lost too.
-            Engine::Sampling => {
-                record.connections.iter().any(|earlier| {
-                    let (owner, since) = (ProcessId(earlier.gateway), earlier.sent);
-                    let is_away =
-                        |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
-                    let life = self.history.tenure(owner, since);
-                    let has_given_up = earlier.tokens > 0
-                        && earlier.ended <= retry.ended
-                        && earlier.outcome == Outcome::Error(ErrorCode::Unavailable);
-                    // One that has gone on since may have been waiting for a worker then.
-                    let gap = earlier.longest_gap;
-                    let was_paused = (gap.began..gap.began + gap.length).contains(&retry.sent);
-                    let last_token = if was_paused { gap.began } else { earlier.last_token };
-                    let hides_a_holder = |it: &Fault| {
-                        let gateways = (0..setup.gateways).map(ProcessId);
-                        let mut holders =
-                            gateways.filter(|&it| setup.zone_of(it) != setup.zone_of(owner));
-                        holders.any(|holder| it.parts(owner, holder))
-                    };
-                    let has_a_backup = setup.zone_of(owner) != setup.zone_of(gateway)
-                        && !self
-                            .faults_in(since..earlier.first_token.unwrap_or(since))
-                            .any(hides_a_holder)
-                        && retry.ended < last_token.max(since) + MEMORY
-                        && self.is_only_zone_at_fault(setup.zone_of(owner), since..retry.ended);
-                    !std::ptr::eq(earlier, retry)
-                        && !has_a_backup
-                        && since <= retry.ended
-                        && is_lost_since(last_token.max(since).min(retry.sent))
-                        && life.is_some_and(|it| {
-                            it.during.end.min(it.lapsed_at) <= retry.ended
-                                || has_given_up
-                                || self.faults_in(retry.sent..retry.ended).any(is_away)
-                        })
-                })
-            }
-        }
+    /// Whether the record's answer may have been served with no log.
+    /// - promises.md: "a request that brings no ID is still served"
+    pub(crate) fn may_be_unlogged(&self, record: &Record) -> bool {
+        let first = &record.connections[0];
+        let time = first.sent..first.first_token.unwrap_or(first.ended);
+        self.made_up(record, first).is_some()
+            && self.reach(record, first).hindrances(ProcessId(first.gateway)).meet(&time)
     }
 
-    /// Whether all the nodes outside that zone were well in that time, and in touch with each other.
-    fn is_only_zone_at_fault(&self, zone: usize, time: Range<Duration>) -> bool {
-        let inside = self.scenario.setup.in_zone(zone);
-        self.faults_in(time).all(|it| match (&it.harm, it.sides()) {
-            (_, Some((one, other))) => one.is_subset(&inside) || other.is_subset(&inside),
-            (Harm::Unlist(nodes), _) => nodes.is_subset(&inside),
-            (Harm::CutFromList(node), _) => inside.contains(node),
-            _ => it.victim().is_some_and(|it| inside.contains(&it)),
-        })
-    }
-
-    /// Whether the sample that a resume has the start of may have been forgotten, and so another drawn.
-    /// - promises.md: "Until 60 s after it ends"
-    pub(crate) fn may_resume_a_forgotten_sample(
+    /// Whether the connection may get `expired`. `rivals` have its ID and another body.
+    /// - promises.md: "For 60 s after its last connection ends, an ID is known and its answer is kept"
+    pub(crate) fn may_have_expired(
         &self,
         record: &Record,
-        resume: &Connection,
+        connection: &Connection,
+        rivals: &[&Record],
     ) -> bool {
-        self.scenario.setup.engine == Engine::Sampling
-            && resumed_from(record, resume).is_some_and(|it| !self.is_known(it, resume.ended))
-    }
-
-    /// Whether a connection at another gateway may have taken the answer over. A sampled answer can go
-    /// on at only one. But there it must go on.
-    /// - promises.md: "Of simultaneous duplicates, one completes"
-    pub(crate) fn may_be_taken(&self, record: &Record, connection: &Connection) -> bool {
-        let time = connection.sent..connection.ended;
-        let is_a_rival = |it: &Connection| {
-            let left_at = it.ended.max(self.scenario.read_at(it)) + CANCEL_LIMIT;
-            let is_refused = it.tokens == 0
-                && matches!(it.outcome, Outcome::Error(ErrorCode::Busy | ErrorCode::Unavailable));
-            it.gateway != connection.gateway
-                && it.sent <= time.end
-                && time.start <= left_at
-                && !is_refused
-                && (it.tokens > 0 || record.fate() != Fate::Busy)
-        };
-        self.scenario.setup.engine == Engine::Sampling && record.connections.iter().any(is_a_rival)
+        let (table, first) = (self.scenario.setup.table, &record.connections[0]);
+        let earlier = record.connections.iter().filter(|it| it.tokens > 0);
+        let read_at = earlier.map(|it| it.last_token).filter(|&at| at <= connection.sent);
+        // The gateway has ended an answer a moment before its client has.
+        let idle_since = read_at.max().unwrap_or(first.sent).saturating_sub(CANCEL_LIMIT);
+        let mut rivals = rivals.iter().flat_map(|it| &it.connections);
+        let may_be_taken = rivals.any(|it| {
+            it.sent <= connection.ended
+                && idle_since + MEMORY <= it.ended.max(self.scenario.read_at(it))
+        });
+        let may_go_early = may_be_taken || table.disk_bytes.is_some();
+        let kept_for = if may_go_early { MEMORY } else { table.keep_answers.max(MEMORY) };
+        connection.tokens == 0
+            && self.made_up(record, connection).is_none()
+            && (self.is_unlogged(record) || idle_since + kept_for <= connection.ended)
     }
 
     /// Whether a stream that has begun may end with `unavailable`.
     /// - deploying.md: "Any still open or unread at the limit get `unavailable`"
-    /// - promises.md: "After nine tenths of its lease, a silent gateway ends its streams"
+    /// - promises.md: "After nine tenths of its lease"
+    /// - promises.md: "A stream waits 30 s for the table"
     /// - known-issues.md: "a_stream_outlasts_over_a_minute_with_no_worker"
     pub(crate) fn may_give_up(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
@@ -230,70 +156,26 @@ impl<'a> Excuses<'a> {
         };
         let is_draining = self.faults_in(ended..ended).any(|it| it.drains(gateway));
         // One that has joined the stream meanwhile is sent its log as soon as it is read.
+        let has_had_nothing = |since: Duration| {
+            connection.last_token <= since.max(self.scenario.read_at(connection)) + CANCEL_LIMIT
+        };
         let has_starved = |since: Duration| {
-            // Tokens that were made before then may have waited for the table.
-            let sent_late = self
-                .unswappable(gateway)
-                .gaps(&(since..connection.last_token.max(since)))
-                .is_empty();
-            (sent_late
-                || connection.last_token
-                    <= since.max(self.scenario.read_at(connection)) + CANCEL_LIMIT)
-                && self.calm_parts(record, connection, since..ended).is_empty()
+            has_had_nothing(since) && self.calm_parts(record, connection, since..ended).is_empty()
+        };
+        let has_waited_for_the_table = |since: Duration| {
+            let delays = self.reach(record, connection).delays(gateway);
+            !self.is_unlogged(record)
+                && has_had_nothing(since)
+                && delays.after_a_gap(since, EXCHANGE) >= ended
         };
         (is_draining && self.history.faults.iter().any(stops_it))
-            || self.may_be_cut_off(record, connection)
             || self.history.tenure(gateway, ended).is_some_and(|it| it.lapsed_at <= ended)
             || ended.checked_sub(PATIENCE).is_some_and(has_starved)
+            || ended.checked_sub(TABLE_PATIENCE).is_some_and(has_waited_for_the_table)
     }
 
-    /// Whether the stream may have had to move or to extend its backup, as its gateway reached neither the
-    /// table nor any worker of another zone.
-    /// - zone-failures.md: "it reaches neither the ID table nor any worker of another zone"
-    fn may_be_cut_off(&self, record: &Record, connection: &Connection) -> bool {
-        let (setup, gateway) = (&self.scenario.setup, ProcessId(connection.gateway));
-        let end = connection.ended..connection.ended;
-        let others = || setup.workers().filter(|&it| setup.zone_of(it) != setup.zone_of(gateway));
-        let is_away = |worker| {
-            let ends = [Some(worker), Some(gateway)];
-            self.faults_in(end.clone())
-                .any(|it| ends.contains(&it.victim()) || it.parts(worker, gateway))
-        };
-        // It is where it was last placed, if it has had a token since. A resume's first are from a log.
-        let placed = self.history.placements.of(record.id, gateway).filter(|it| it.at <= end.end);
-        // A hedge or a move that was called off has left it where it was.
-        let placed = placed.filter(|it| {
-            it.ended_at.is_none_or(|at| connection.last_token <= at + TOKENS_IN_FLIGHT)
-        });
-        let has_no_backup = (0..setup.gateways).map(ProcessId).all(|other| {
-            let hides_it = |it: &Fault| {
-                (it.parts(other, gateway)
-                    || matches!(it.harm, Harm::Kill(victim) if victim == other))
-                    && it.during.start < record.connections[0].sent
-                    && end.end < it.during.end
-            };
-            setup.zone_of(other) == setup.zone_of(gateway)
-                || self.history.faults.iter().any(hides_it)
-        });
-        let is_settled = placed.last().is_some_and(|it| {
-            Some(connection.last_token) > connection.first_token.max(Some(it.at + TOKENS_IN_FLIGHT))
-                && !is_away(it.worker)
-                && (setup.engine == Engine::Fake || has_no_backup)
-        });
-        // Another client makes it swap, or has it detached.
-        let has_company = record.connections.iter().any(|it| {
-            !std::ptr::eq(it, connection)
-                && it.sent <= end.end
-                && connection.last_token <= it.ended.max(self.scenario.read_at(it)) + CANCEL_LIMIT
-        });
-        others().next().is_some()
-            && others().all(is_away)
-            && self.reach.hindrances(gateway).meet(&end)
-            && (!is_settled || has_company)
-    }
-
-    /// Whether a cancel may end with no 200. `records` are all that have its ID.
-    /// - promises.md: "It gets 503 only if the table does not answer or is new"
+    /// Whether a cancel may end with no 200. `records` are all that have its ID, with its own last.
+    /// - promises.md: "It gets 503 only if the table does not answer"
     pub(crate) fn may_fail(&self, cancel: Cancel, records: &[&Record]) -> bool {
         let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
         let life = self.history.tenure(gateway, time.start);
@@ -302,83 +184,44 @@ impl<'a> Excuses<'a> {
         else {
             return matches!(cancel.status, None | Some(503));
         };
-        let is_held = |record: &&Record| {
-            let first = &record.connections[0];
-            let is_made_up = self.scenario.script(record).brings_no_id;
-            let maker =
-                self.history.tenure(ProcessId(first.gateway), first.sent).filter(|_| is_made_up);
-            // Of an ID that had no token, its maker tells the table only when it is asked.
-            (first.first_token.is_none()
-                && maker
-                    .is_some_and(|it| self.may_be_silent(it, &time, self.reach.lease_ends_by(it))))
-                || record.connections.iter().any(|it| self.may_hold_in_silence(it, &time))
-        };
+        let own = records.last().expect("a cancel has a record");
+        let reach = self.shard_with(self.namings[&own.id].id());
+        let mut connections = records.iter().flat_map(|it| &it.connections);
+        // The gateway that an unlogged ID names is its holder for as long as it has its lease.
+        let first = &own.connections[0];
+        let maker = self.history.tenure(ProcessId(first.gateway), first.sent);
+        let maker = maker.filter(|_| self.is_unlogged(own));
         cancel.status == Some(503)
             && (life.stopped_at.min(life.lapsed_at) <= time.end
-                || self.reach.may_lack_a_lease(life, time.start)
-                || self.reach.hindrances(gateway).meet(&time)
-                || self.reach.confirming_nothing().meet(&time)
-                || records.iter().any(is_held))
+                || self.may_lack_a_lease(life, time.start)
+                || reach.delays(gateway).meet(&time)
+                || maker.is_some_and(|it| reach.may_be_silent(it, &time))
+                || connections.any(|it| self.may_hold_in_silence(reach, it, &time)))
     }
 
-    /// Whether a token that the connection had before then must still make its ID known.
-    pub(crate) fn is_known(&self, connection: &Connection, at: Duration) -> bool {
-        // The gateway has ended an answer a moment before its client has.
-        let until = connection.last_token + MEMORY - CANCEL_LIMIT;
-        connection.first_token.is_some_and(|from| {
-            (from < at && at < until)
-                && !self.reach.may_be_forgotten(ProcessId(connection.gateway), &(from..at))
-        })
+    /// Whether the gateway may have lost its lease then, for want of any shard.
+    pub(crate) fn may_have_lapsed(&self, life: &Tenure) -> bool {
+        self.shards.iter().any(|it| it.may_have_lapsed(life.gateway, life.lapsed_at))
+    }
+
+    fn may_lack_a_lease(&self, life: &Tenure, at: Duration) -> bool {
+        self.shards.iter().any(|it| it.may_lack_a_lease(life, at))
     }
 
     /// Whether the table may count the connection's gateway as a holder in that time, and hear nothing
     /// from it.
-    fn may_hold_in_silence(&self, connection: &Connection, time: &Range<Duration>) -> bool {
+    fn may_hold_in_silence(
+        &self,
+        reach: &Reach,
+        connection: &Connection,
+        time: &Range<Duration>,
+    ) -> bool {
         let gateway = ProcessId(connection.gateway);
         let Some(life) = self.history.tenure(gateway, connection.sent) else { return false };
         let closed_at = connection.ended.max(self.scenario.read_at(connection));
-        let is_closed = self.reach.heard_by(gateway, closed_at)
+        let is_closed = reach.heard_by(gateway, closed_at)
             < time.start.min(life.during.end).min(life.lapsed_at);
-        connection.sent <= time.end
-            && !is_closed
-            && self.may_be_silent(life, time, self.reach.lease_ends_by(life))
-    }
-
-    /// Whether the table may have yet to hear of an ID from the gateway that made it up. That one
-    /// tells of it at its first token, or else when it is asked. If it never does, the ID is refused
-    /// for a minute after its lease.
-    /// - known-issues.md: "a_made_up_id_that_the_table_never_heard_of_can_be_retried_from_its_start"
-    fn may_be_unannounced(&self, record: &Record, time: &Range<Duration>) -> bool {
-        let first = &record.connections[0];
-        let maker = ProcessId(first.gateway);
-        let Some(life) = self.history.tenure(maker, first.sent) else { return false };
-        let is_hindered = |until| self.reach.hindrances(maker).meet(&(first.sent..until));
-        let is_told = first.first_token.is_some_and(|at| {
-            !is_hindered(at) || self.reach.heard_by(maker, at) < time.start.min(life.during.end)
-        });
-        // A request that its client closed is open until that close has arrived.
-        let trip = self.scenario.setup.conditions.latency + self.scenario.setup.conditions.jitter;
-        let ended = if first.outcome == Outcome::Closed { first.ended + trip } else { first.ended };
-        // No real client has the ID before then, since it comes with the status line.
-        let known_at = first.first_token.unwrap_or(ended).max(self.scenario.read_at(first));
-        // A duplicate that came so early keeps the request open at its maker, with no token.
-        let keeps_it_open = |it: &Connection| {
-            (it.gateway == first.gateway && it.sent <= known_at && first.first_token.is_none())
-                && time.start <= it.first_token.unwrap_or(it.ended)
-        };
-        let is_early = time.start <= known_at || record.connections.iter().any(keeps_it_open);
-        is_early
-            || (!is_told
-                && self.may_be_silent(life, time, self.reach.refuses_unseen_ids_until(life)))
-    }
-
-    /// Whether that life may be out of the table's reach in that time, or over. If it is over, that
-    /// counts only `until` then.
-    fn may_be_silent(&self, life: &Tenure, time: &Range<Duration>, until: Duration) -> bool {
-        match life.during.end.min(life.lapsed_at).min(life.stopped_at) <= time.end {
-            true => time.start <= until,
-            false => self.reach.hindrances(life.gateway).meet(time),
-        }
+        connection.sent <= time.end && !is_closed && reach.may_be_silent(life, time)
     }
 
     /// Whether it touches that gateway, that model's workers, or anything that it needs to use them.
@@ -395,20 +238,13 @@ impl<'a> Excuses<'a> {
                         .workers()
                         .any(|worker| is_its_own(worker) && fault.parts(worker, gateway))
             }
-            (Harm::Restore { .. }, _) => false,
+            (Harm::Restore { .. } | Harm::SlowDisk(..), _) => false,
             (&Harm::Nic { decode, .. }, _) => is_its_own(decode),
             (Harm::Unlist(nodes), _) => has_workers(nodes),
             (&Harm::CutFromList(node), _) => node == gateway,
             _ => !fault.victim().is_some_and(is_a_bystander),
         }
     }
-}
-
-/// The connection that had the last token before that one.
-fn resumed_from<'a>(record: &'a Record, resume: &Connection) -> Option<&'a Connection> {
-    let mut earlier =
-        record.connections.iter().filter(|it| it.tokens > 0 && it.ended <= resume.sent);
-    earlier.find(|it| it.position() == resume.resumed_at)
 }
 
 #[cfg(test)]
@@ -422,23 +258,21 @@ mod tests {
     use crate::cancel_tests::{FIRST, SECOND};
 
     /// The zone of the first gateway has the only workers. From 2 s on, that gateway's zone is an island.
-    fn stream_on_an_island(gateway: ProcessId) -> Scenario {
+    fn stream_on_an_island(gateway: ProcessId, seconds: u64) -> Scenario {
         let mut scenario = Scenario::roomy(3, 3).streaming(gateway, 500..501, 8, None);
         scenario.setup.zones = 3;
-        let during = Duration::from_secs(2)..Duration::from_secs(7);
+        let during = Duration::from_secs(2)..Duration::from_secs(seconds);
         scenario.faults = scenario.setup.fail_zone(gateway.0, ZoneFailure::Island, during);
         scenario
     }
 
-    /// Whether the first connection could have ended with `unavailable` at 5 s.
-    fn may_give_up(scenario: &Scenario) -> bool {
-        let (mut world, mut records) = scenario.play();
-        world.history.placements = std::mem::take(&mut world.clients.placements);
+    /// Whether the first connection could have ended with `unavailable` in that second.
+    fn may_give_up(scenario: &Scenario, second: u64) -> bool {
+        let (world, mut records) = scenario.play();
         records[0].connections.truncate(1);
         let first = &mut records[0].connections[0];
-        first.ended = Duration::from_secs(5);
-        first.last_token = first.last_token.min(first.ended);
-        Excuses::new(scenario, &world.history).may_give_up(&records[0], &records[0].connections[0])
+        (first.last_token, first.ended) = (Duration::from_secs(2), Duration::from_secs(second));
+        Excuses::new(scenario, &world).may_give_up(&records[0], &records[0].connections[0])
     }
 
     #[test]
@@ -465,29 +299,32 @@ mod tests {
     }
 
     #[test]
-    fn on_an_island_only_a_stream_that_has_lost_its_decode_may_fail() {
-        assert!(may_give_up(&stream_on_an_island(SECOND)));
-        assert!(!may_give_up(&stream_on_an_island(FIRST)));
+    fn on_an_island_a_stream_may_fail_only_once_it_has_waited_for_30_seconds() {
+        for gateway in [FIRST, SECOND] {
+            assert!(may_give_up(&stream_on_an_island(gateway, 40), 32));
+            assert!(!may_give_up(&stream_on_an_island(gateway, 40), 31));
+            assert!(!may_give_up(&stream_on_an_island(gateway, 7), 5));
+            assert!(!may_give_up(&stream_on_an_island(gateway, 7), 32));
+        }
     }
 
     /// Its decode has died, and its gateway has been frozen since before that one was back.
     #[test]
-    fn a_sampled_answer_whose_only_log_is_frozen_may_be_refused_elsewhere_and_still_go_on() {
+    fn an_answer_whose_gateway_is_frozen_goes_on_elsewhere_and_there_too() {
         let mut scenario =
             Scenario::roomy(3, 2).streaming(SECOND, 500..501, 5, None).duplicated_after(14_000);
-        scenario.setup.engine = Engine::Sampling;
+        scenario.setup.engine = Engine::Vllm;
         for worker in scenario.setup.workers() {
             scenario = scenario.with(2000..4000, Harm::Kill(worker));
         }
         let record = &scenario.with(3000..20_000, Harm::Freeze(SECOND)).records()[0];
         assert!(matches!(record.connections[0].outcome, Outcome::Finished(_)));
-        assert_eq!(record.connections[1].outcome, Outcome::Error(ErrorCode::Unavailable));
+        assert!(matches!(record.connections[1].outcome, Outcome::Finished(_)));
     }
 
-    /// It swaps every second, in case its first gateway still has a stream.
     #[test]
-    fn a_resumed_stream_goes_on_beside_its_decode_on_an_island() {
-        let mut scenario = stream_on_an_island(FIRST);
+    fn a_resumed_stream_outlasts_five_seconds_on_an_island() {
+        let mut scenario = stream_on_an_island(FIRST, 7);
         scenario.scripts[0].first_gateway = Some(SECOND);
         scenario.scripts[0].plan.conduct.retry_after_tokens = Some(2);
         let resume = &scenario.records()[0].connections[1];

@@ -29,8 +29,17 @@ pub(crate) enum Harm {
     Starve(ProcessId),
     /// Stopped politely, and restarted at the end whether it has finished or not.
     Drain(ProcessId),
-    /// Killed, and its machine says nothing of it.
+    /// Its machine loses power, and so says nothing of it. A replica's unsynced writes go too, and the
+    /// proof in that machine's memory.
     Lose(ProcessId),
+    /// A replica is killed, and restarted at the end with another disk.
+    LoseDisk(ProcessId, DiskLoss),
+    /// Each sync of a replica's disk takes this long.
+    SlowDisk(ProcessId, Duration),
+    /// No sync of a replica's disk ends.
+    HangDisk(ProcessId),
+    /// Something else takes all the room on a replica's disk.
+    FillDisk(ProcessId),
     /// A gateway is killed, and at the end a successor starts on another machine, under a new name.
     Replace(ProcessId),
     /// A gateway is no member until the end.
@@ -39,9 +48,11 @@ pub(crate) enum Harm {
     ScaleIn(ProcessId),
     /// A gateway is killed for good, and retired at the end.
     Retire(ProcessId),
-    /// A gateway is killed for good, and nobody retires it. At the end it leaves the list.
+    /// A gateway or a replica is killed for good, and nobody retires it. At the end a gateway leaves
+    /// the list.
     Abandon(ProcessId),
-    /// The replicas are renumbered for this harm, so that the first is whichever leads when it begins.
+    /// The replicas are renumbered for this harm, so that each shard's first is whichever leads when
+    /// it begins.
     AtLeader(Box<Harm>),
     Partition {
         from: BTreeSet<ProcessId>,
@@ -93,6 +104,14 @@ pub(crate) enum Harm {
     },
 }
 
+/// What a replica finds in the place of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskLoss {
+    Empty,
+    Damaged,
+    Old { copied_at: Duration },
+}
+
 /// It outlives the NIC, and afflicts the next one from its first write.
 #[derive(Clone, Copy)]
 pub(crate) struct NicFault {
@@ -124,6 +143,10 @@ pub(crate) enum Operation {
     EditList,
     /// The operator looks at the table, and says what there is to say.
     Attend,
+    /// Every replica's disk is copied, to be put back later.
+    CopyDisks,
+    /// A replica's disk is given the speed and the room that the faults now leave it.
+    AdjustDisk(ProcessId),
     /// A process has ended itself, and its supervisor starts it again.
     Revive(Life),
     ReadMembers(ProcessId),
@@ -138,7 +161,7 @@ pub(crate) enum Operation {
 
 impl Harm {
     /// Aiming changes nothing of what it does to other processes than replicas.
-    fn unaimed(&self) -> &Self {
+    pub(crate) fn unaimed(&self) -> &Self {
         if let Self::AtLeader(harm) = self { harm } else { self }
     }
 
@@ -149,6 +172,10 @@ impl Harm {
             Self::Kill(it) => Self::Kill(change(it)),
             Self::Freeze(it) => Self::Freeze(change(it)),
             Self::Lose(it) => Self::Lose(change(it)),
+            Self::LoseDisk(it, loss) => Self::LoseDisk(change(it), loss),
+            Self::SlowDisk(it, sync_time) => Self::SlowDisk(change(it), sync_time),
+            Self::HangDisk(it) => Self::HangDisk(change(it)),
+            Self::FillDisk(it) => Self::FillDisk(change(it)),
             Self::Reset(it) => Self::Reset(change(it)),
             Self::FlipBits { node, one_in } => Self::FlipBits { node: change(node), one_in },
             Self::Partition { from, to, both_ways } => {
@@ -192,6 +219,9 @@ impl Fault {
             | Harm::Freeze(it)
             | Harm::Drain(it)
             | Harm::Lose(it)
+            | Harm::LoseDisk(it, _)
+            | Harm::HangDisk(it)
+            | Harm::FillDisk(it)
             | Harm::Replace(it)
             | Harm::Join(it)
             | Harm::ScaleIn(it)

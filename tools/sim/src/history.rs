@@ -3,24 +3,29 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_protocol::table::{LeaseId, TableId};
+use baton_protocol::table::LeaseId;
 
 use crate::faults::Fault;
 use crate::ids::ProcessId;
-use crate::placements::Placements;
 
 /// What has yet to happen is at [`Duration::MAX`].
-#[derive(Default)]
 pub(crate) struct History {
     /// As they began, and so with the leader that each was aimed at.
     pub(crate) faults: Vec<Fault>,
     pub(crate) tenures: Vec<Tenure>,
-    pub(crate) tables: Vec<Founding>,
+    pub(crate) shards: Vec<Shard>,
+    /// Each time that a replica ended because its disk was full.
+    pub(crate) failed_writes: Vec<(ProcessId, Duration)>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Shard {
     /// Each replica that has led, with the time for which it believed so.
     pub(crate) leaders: Vec<(ProcessId, Range<Duration>)>,
-    /// Each time that a replica gave its table up.
-    pub(crate) resignations: Vec<Duration>,
-    pub(crate) placements: Placements,
+    /// Of its latest leader, with all that any leader has committed.
+    latest: Lead,
+    /// Each time that the operator ran `trust`.
+    pub(crate) trusted_at: Vec<Duration>,
 }
 
 /// One life of a gateway.
@@ -38,26 +43,19 @@ pub(crate) struct Tenure {
 }
 
 /// What a replica that leads says of its log.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lead {
-    pub(crate) table: TableId,
     pub(crate) term: u64,
     pub(crate) last: u64,
     pub(crate) committed: u64,
 }
 
-pub(crate) struct Founding {
-    /// Of the table's latest leader, with all that any leader has committed.
-    pub(crate) latest: Lead,
-    /// When it first had a leader.
-    pub(crate) at: Duration,
-    /// When the operator first said that every running gateway has restored.
-    pub(crate) confirmed_at: Duration,
-    /// When the operator first said that none has exited either.
-    pub(crate) none_lost_at: Duration,
-}
-
 impl History {
+    pub(crate) fn new(shards: usize) -> Self {
+        let shards = vec![Shard::default(); shards];
+        Self { faults: Vec::new(), tenures: Vec::new(), shards, failed_writes: Vec::new() }
+    }
+
     pub(crate) fn started(
         &mut self,
         gateway: ProcessId,
@@ -81,42 +79,6 @@ impl History {
         self.tenures.iter_mut().rfind(|it| it.gateway == gateway).expect("it has started")
     }
 
-    /// `lead` is None unless it leads. Panics if a new leader lacks what an earlier one committed.
-    pub(crate) fn note_leader(&mut self, replica: ProcessId, lead: Option<Lead>, at: Duration) {
-        let is_its_term = |it: &&mut (_, Range<_>)| it.0 == replica && it.1.end == Duration::MAX;
-        match (self.leaders.iter_mut().rfind(is_its_term), lead) {
-            (Some((_, term)), None) => term.end = at,
-            (None, Some(_)) => self.leaders.push((replica, at..Duration::MAX)),
-            _ => {}
-        }
-        let Some(lead) = lead else { return };
-        match self.tables.iter_mut().rfind(|it| it.latest.table == lead.table) {
-            Some(Founding { latest, .. }) if lead.term >= latest.term => {
-                // A leader begins by adding an entry of its own.
-                let is_complete = lead.term == latest.term || lead.last > latest.committed;
-                assert!(is_complete, "a leader lacks committed entries: {lead:?} after {latest:?}");
-                *latest = Lead { committed: lead.committed.max(latest.committed), ..lead };
-            }
-            Some(_) => {}
-            None => {
-                let never = Duration::MAX;
-                self.tables.push(Founding {
-                    latest: lead,
-                    at,
-                    confirmed_at: never,
-                    none_lost_at: never,
-                });
-            }
-        }
-    }
-
-    /// The replicas that led in some of that time.
-    pub(crate) fn leaders_in(&self, time: Range<Duration>) -> impl Iterator<Item = ProcessId> {
-        let led =
-            self.leaders.iter().filter(move |(_, it)| it.start <= time.end && time.start <= it.end);
-        led.map(|&(replica, _)| replica)
-    }
-
     /// The life that the gateway was in at that time, if it was running.
     pub(crate) fn tenure(&self, gateway: ProcessId, at: Duration) -> Option<&Tenure> {
         let has_begun = |it: &&Tenure| it.gateway == gateway && it.during.start <= at;
@@ -129,12 +91,36 @@ impl History {
         lives.skip_while(|it| it.lease != tenure.lease).skip(1).take_while(|it| it.is_in_place)
     }
 
-    /// The world calls this moment zero. The only table has been confirmed.
+    /// The world calls this moment zero.
     pub(crate) fn rewind(&mut self) {
-        self.leaders.retain(|(_, term)| term.end == Duration::MAX);
-        self.leaders.iter_mut().for_each(|(_, term)| term.start = Duration::ZERO);
-        for Founding { at, confirmed_at, none_lost_at, .. } in &mut self.tables {
-            [*at, *confirmed_at, *none_lost_at] = [Duration::ZERO; 3];
+        for Shard { leaders, .. } in &mut self.shards {
+            leaders.retain(|(_, term)| term.end == Duration::MAX);
+            leaders.iter_mut().for_each(|(_, term)| term.start = Duration::ZERO);
         }
+    }
+}
+
+impl Shard {
+    /// `lead` is None unless it leads. Panics if a new leader lacks what an earlier one committed.
+    pub(crate) fn note_leader(&mut self, replica: ProcessId, lead: Option<Lead>, at: Duration) {
+        let is_its_term = |it: &&mut (_, Range<_>)| it.0 == replica && it.1.end == Duration::MAX;
+        match (self.leaders.iter_mut().rfind(is_its_term), lead) {
+            (Some((_, term)), None) => term.end = at,
+            (None, Some(_)) => self.leaders.push((replica, at..Duration::MAX)),
+            _ => {}
+        }
+        let latest = self.latest;
+        let Some(lead) = lead.filter(|it| it.term >= latest.term) else { return };
+        // A leader begins by adding an entry of its own.
+        let is_complete = lead.term == latest.term || lead.last > latest.committed;
+        assert!(is_complete, "a leader lacks committed entries: {lead:?} after {latest:?}");
+        self.latest = Lead { committed: lead.committed.max(latest.committed), ..lead };
+    }
+
+    /// The replicas that led in some of that time.
+    pub(crate) fn leaders_in(&self, time: Range<Duration>) -> impl Iterator<Item = ProcessId> {
+        let led =
+            self.leaders.iter().filter(move |(_, it)| it.start <= time.end && time.start <= it.end);
+        led.map(|&(replica, _)| replica)
     }
 }

@@ -13,7 +13,7 @@ pub struct Hits {
     pub streams_migrated: u64,
     pub migrations_called_off: u64,
     pub streams_adopted: u64,
-    pub backups_taken: u64,
+    pub runs_lost: u64,
     pub pages_reused: u64,
     pub pages_sent: u64,
     pub pages_fetched: u64,
@@ -24,9 +24,13 @@ pub struct Hits {
     pub role_changes: u64,
     pub nic_restarts: u64,
     pub seal_failures: u64,
-    /// After the first, as are the tables.
+    /// After each shard's first.
     pub elections: u64,
-    pub tables_founded: u64,
+    pub power_cuts: u64,
+    pub disks_lost: u64,
+    pub disks_full: u64,
+    pub trusts: u64,
+    pub requests_unlogged: u64,
     pub leases_lost: u64,
     /// The network's counts.
     pub page_bytes: u64,
@@ -45,7 +49,7 @@ impl AddAssign for Hits {
         self.streams_migrated += other.streams_migrated;
         self.migrations_called_off += other.migrations_called_off;
         self.streams_adopted += other.streams_adopted;
-        self.backups_taken += other.backups_taken;
+        self.runs_lost += other.runs_lost;
         self.pages_reused += other.pages_reused;
         self.pages_sent += other.pages_sent;
         self.pages_fetched += other.pages_fetched;
@@ -57,7 +61,11 @@ impl AddAssign for Hits {
         self.nic_restarts += other.nic_restarts;
         self.seal_failures += other.seal_failures;
         self.elections += other.elections;
-        self.tables_founded += other.tables_founded;
+        self.power_cuts += other.power_cuts;
+        self.disks_lost += other.disks_lost;
+        self.disks_full += other.disks_full;
+        self.trusts += other.trusts;
+        self.requests_unlogged += other.requests_unlogged;
         self.leases_lost += other.leases_lost;
         self.page_bytes += other.page_bytes;
         self.page_bytes_across_zones += other.page_bytes_across_zones;
@@ -72,9 +80,10 @@ impl fmt::Display for Hits {
         write!(
             formatter,
             "{} tickets quarantined, {} stale writes refused, {} streams moved, {} preempted, \
-             {} migrated, {} called off, {} adopted, {} from backups, {} pages reused, {} sent, {} fetched, \
+             {} migrated, {} called off, {} adopted, {} runs lost, {} pages reused, {} sent, {} fetched, \
              {} saved to host memory, {} loaded, {} loads failed, {} passes lent, {} changes of role, \
-             {} NICs replaced, {} seal failures, {} elections, {} tables founded, {} leases lost, \
+             {} NICs replaced, {} seal failures, {} elections, {} replicas lost power, \
+             {} their disks, {} failed a write, {} trusts, {} requests unlogged, {} leases lost, \
              {} frames damaged, {} bits of pages flipped on links, {} in host memory",
             self.tickets_quarantined,
             self.stale_writes_refused,
@@ -83,7 +92,7 @@ impl fmt::Display for Hits {
             self.streams_migrated,
             self.migrations_called_off,
             self.streams_adopted,
-            self.backups_taken,
+            self.runs_lost,
             self.pages_reused,
             self.pages_sent,
             self.pages_fetched,
@@ -95,7 +104,11 @@ impl fmt::Display for Hits {
             self.nic_restarts,
             self.seal_failures,
             self.elections,
-            self.tables_founded,
+            self.power_cuts,
+            self.disks_lost,
+            self.disks_full,
+            self.trusts,
+            self.requests_unlogged,
             self.leases_lost,
             self.frames_damaged,
             self.page_bits_flipped,

@@ -6,23 +6,20 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_lab::check::{
-    CANCEL_LIMIT, Checker, Promise, RECLAIM_LIMIT, Reclaim, Status, promised_first_token,
-};
+use baton_lab::check::{CANCEL_LIMIT, Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
 use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
 use baton_lab::traffic::{CancelBy, Class, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::pages_for;
-use baton_protocol::{ItlObjective, Role};
+use baton_protocol::Role;
 use baton_transport::FenceKind;
 
 use crate::clients::{Clients, Script};
 use crate::excuses::{Excuses, MEMORY};
-use crate::faults::Fault;
+use crate::faults::{Fault, Harm};
 use crate::history::History;
 use crate::ids::ProcessId;
-use crate::reach::{IDS_REFUSED_FOR, RECOVERY, RENEWAL};
-use crate::samples::{Fork, Reading};
-use crate::setup::Engine;
+use crate::minutes::{is_known, may_be_freed};
+use crate::reach::{RECOVERY, RENEWAL};
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
 
@@ -35,8 +32,8 @@ const FINISH_LIMIT: Duration = Duration::from_secs(600);
 /// Time enough for a stream to wait for room as a new request would, and to be prefilled again.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 
-/// How many readers a request may have before one is superseded.
-const READERS_MAX: usize = 8;
+/// For replicas that have all healed to rejoin, or to be trusted, and to elect a leader.
+const TABLE_RECOVERY: Duration = Duration::from_secs(10);
 
 /// What came of a scenario.
 pub struct Run {
@@ -54,11 +51,11 @@ pub struct Run {
 impl Scenario {
     /// Its world before anything has happened, with the requests and the faults on the agenda.
     pub(crate) fn world(&self, logs: bool) -> World {
-        let clients = Clients::new(self.setup.gateways, Range::default());
+        let mut clients = Clients::new(self.setup.gateways, Range::default());
+        (clients.keeps_records, clients.keeps_samples) = (true, true);
+        clients.engine = self.setup.engine;
         let mut world = World::new(self.seed, self.setup, clients, &self.faults);
-        (world.logs, world.clients.keeps_records) = (logs, true);
-        world.clients.keeps_samples = self.setup.engine == Engine::Sampling;
-        world.clients.are_answers_sampled = world.clients.keeps_samples;
+        world.logs = logs;
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
         world
     }
@@ -72,7 +69,6 @@ impl Scenario {
         let reclaim = world.await_clients(last_due);
         world.clients.give_up(world.now());
         let records = std::mem::take(&mut world.clients.tally.records);
-        world.history.placements = std::mem::take(&mut world.clients.placements);
 
         let mut problems = world.await_idle();
         world.run_until(healed_at + RECOVERY);
@@ -94,13 +90,10 @@ impl Scenario {
             problems
                 .push("a page of host memory failed its check, though nothing harmed it".into());
         }
-        let excuses = Excuses::new(self, &world.history);
+        let excuses = Excuses::new(self, &world);
         problems.extend(losses_without_cause(&excuses, &world.history));
         let checker = self.check(&records, &excuses, reclaim, &mut problems);
-        for record in &records {
-            let readings = world.clients.readings.get(&record.id).map_or(&[][..], Vec::as_slice);
-            problems.extend(self.check_samples(record, readings, &excuses));
-        }
+        problems.extend(self.check_answers(&records, &world));
         let connections = records.iter().flat_map(|record| &record.connections);
         let longest_gap = connections.map(|it| it.longest_gap.length).max().unwrap_or_default();
         Run {
@@ -127,7 +120,7 @@ impl Scenario {
         let mut cancels = checker.clone();
         checker.reclaim = Some(reclaim);
         for record in records {
-            let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
+            let rivals = self.rivals(record, records);
             self.find_causes(record, &rivals, records, excuses, problems);
             let mut bound = record.clone();
             if let Some(cancel) = record.cancel {
@@ -137,10 +130,7 @@ impl Scenario {
             if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
                 problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
             }
-            let mut whole = without_clashes(
-                record,
-                !rivals.is_empty() || self.setup.engine == Engine::Sampling,
-            );
+            let mut whole = without_clashes(record, &rivals);
             if bound.connections.len() < whole.connections.len() {
                 whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);
                 cancels.add(&bound);
@@ -184,11 +174,11 @@ impl Scenario {
             {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
-            if !self.may_catch_up_so(record, connection, all, excuses) {
-                problems.push(format!("a resume caught up without cause, or slowly: {record:?}"));
-            }
         }
-        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, excuses)) {
+        if excuses.is_unlogged(record) && !excuses.may_be_unlogged(record) {
+            problems.push(format!("an answer was unlogged without cause: {record:?}"));
+        }
+        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
         }
         if let Some(cancel) = record.cancel
@@ -197,63 +187,6 @@ impl Scenario {
         {
             problems.push(format!("{cancel:?} failed without cause: {record:?}"));
         }
-    }
-
-    /// A resume that has no token in time needs the same cause as one that is failed then. And while all is
-    /// calm, its answer must be generated again as fast as any stream's tokens are due.
-    fn may_catch_up_so(
-        &self,
-        record: &Record,
-        connection: &Connection,
-        all: &[Record],
-        excuses: &Excuses,
-    ) -> bool {
-        let Some(since) = connection.catching_up_since else { return true };
-        let until = connection.first_token.unwrap_or(connection.ended);
-        let ended = connection.sent + promised_first_token(record.prompt_tokens);
-        let outcome = Outcome::Error(ErrorCode::Unavailable);
-        let failed =
-            Connection { tokens: 0, first_token: None, ended, outcome, ..connection.clone() };
-        let time_max = PAUSE_MAX + ItlObjective::default().0 * connection.resumed_at;
-        let is_prompt = |it: Range<Duration>| {
-            it.end.saturating_sub(it.start) <= time_max || self.was_decode_full(record, it, all)
-        };
-        (until <= ended || excuses.may_have_nothing_left(record, &failed))
-            && excuses.calm_parts(record, connection, since..until).into_iter().all(is_prompt)
-    }
-
-    /// Each reading of a sampled answer must be one sample. So must all of them together, for as
-    /// long as their ID is known.
-    fn check_samples(
-        &self,
-        record: &Record,
-        readings: &[Reading],
-        excuses: &Excuses,
-    ) -> Option<String> {
-        let plan = &self.script(record).plan;
-        let is_known = |Fork { position, earlier, later }: &Fork| {
-            let had_it = |it: &&Connection| {
-                it.gateway == earlier.gateway
-                    && (it.resumed_at..it.position()).contains(&(*position as u32))
-                    && (it.sent..=it.last_token).contains(&earlier.at)
-            };
-            earlier.at == later.at
-                || record.connections.iter().filter(had_it).any(|it| excuses.is_known(it, later.at))
-        };
-        for (index, reading) in readings.iter().enumerate() {
-            if let Some(position) = reading.splice(&plan.tokens()) {
-                return Some(format!("an answer was spliced at token {position}: {record:?}"));
-            }
-            if let Some(fork) =
-                readings[..index].iter().filter_map(|it| it.fork(reading)).find(is_known)
-            {
-                return Some(format!("one ID had two answers from {fork:?}: {record:?}"));
-            }
-            if reading.is_finished && reading.tokens.len() != plan.max_tokens as usize {
-                return Some(format!("an answer ended too soon or too late: {record:?}"));
-            }
-        }
-        None
     }
 
     /// Whatever else befalls a request that has been admitted, it only pauses.
@@ -273,13 +206,12 @@ impl Scenario {
             ErrorCode::Busy => {
                 connection.tokens == 0
                     && (excuses.may_refuse(record, connection)
-                        || excuses.may_have_nothing_left(record, connection)
+                        || self.setup.table.disk_bytes.is_some()
                         || self.was_loaded(record, connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable if connection.tokens == 0 => {
                 excuses.may_refuse(record, connection)
-                    || excuses.may_have_nothing_left(record, connection)
             }
             ErrorCode::Unavailable => excuses.may_give_up(record, connection),
             ErrorCode::Timeout => {
@@ -291,11 +223,10 @@ impl Scenario {
             ErrorCode::Conflict => {
                 connection.tokens == 0
                     && (rivals.iter().any(|it| excuses.may_keep_out(it, connection))
-                        || excuses.may_resume_a_forgotten_sample(record, connection))
+                        || (connection.resumed_at > 0
+                            && may_be_freed(rivals, record.due..connection.ended)))
             }
-            ErrorCode::Superseded => {
-                record.connections.len() > READERS_MAX || excuses.may_be_taken(record, connection)
-            }
+            ErrorCode::Expired => excuses.may_have_expired(record, connection, rivals),
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
                 pages_for(tokens as usize) > self.setup.decode_pages as usize
@@ -347,10 +278,14 @@ impl Scenario {
         &self.scripts[record.id.0 as usize]
     }
 
-    fn clash(&self, one: &Record, other: &Record) -> bool {
-        one.id != other.id
-            && one.tenant == other.tenant
-            && self.script(one).request_id == self.script(other).request_id
+    /// The records with the same ID and another body.
+    pub(crate) fn rivals<'a>(&self, record: &Record, all: &'a [Record]) -> Vec<&'a Record> {
+        let clashes = |other: &&Record| {
+            record.id != other.id
+                && record.tenant == other.tenant
+                && self.script(record).request_id == self.script(other).request_id
+        };
+        all.iter().filter(clashes).collect()
     }
 
     /// A fleet that has healed must serve a request for each model, and then a cancel, at every gateway.
@@ -388,7 +323,7 @@ impl Scenario {
 }
 
 /// While an ID is known with one body, or is cancelled, no other gets a token, whatever has gone wrong.
-fn was_let_in_beside(record: &Record, rival: &Record, excuses: &Excuses) -> bool {
+fn was_let_in_beside(record: &Record, rival: &Record) -> bool {
     let mut first_tokens = record.connections.iter().filter_map(|it| it.first_token);
     let is_barred = |it: &Connection| {
         let confirmed = rival.cancel.filter(|it| it.status == Some(200));
@@ -396,25 +331,23 @@ fn was_let_in_beside(record: &Record, rival: &Record, excuses: &Excuses) -> bool
             cancel.answered < it.sent && served_at < cancel.answered + MEMORY
         })
     };
-    first_tokens.any(|at| rival.connections.iter().any(|it| excuses.is_known(it, at)))
+    first_tokens.any(|at| rival.connections.iter().any(|it| is_known(it, at)))
         || record.connections.iter().any(is_barred)
 }
 
-/// A table may be lost only with its majority, and a lease only with the table.
+/// A lease may be lost only with the table, and a write fail only on a disk that something else has filled.
 fn losses_without_cause(excuses: &Excuses, history: &History) -> Vec<String> {
-    let reach = &excuses.reach;
-    let foundings = reach.new_tables().map(|it| it.at);
-    let foundings = foundings.filter(|&at| !reach.lost_majorities.meet(&(at..at)));
-    // A replica that was cut off may learn of the loss much later.
-    let resignations = history.resignations.iter().copied();
-    let tables = foundings
-        .chain(resignations.filter(|&at| !reach.lost_majorities.meet(&(Duration::ZERO..at))));
     let lapses = history.tenures.iter().filter(|it| it.lapsed_at < it.stopped_at);
-    let leases = lapses.filter(|it| !reach.may_have_lapsed(it.gateway, it.lapsed_at));
-    let tables = tables.map(|at| format!("a table was given up without cause at {at:?}"));
-    let leases = leases
+    let leases = lapses
+        .filter(|it| !excuses.may_have_lapsed(it))
         .map(|it| format!("{:?} lost its lease without cause at {:?}", it.gateway, it.lapsed_at));
-    tables.chain(leases).collect()
+    let was_filled = |&&(replica, at): &&(ProcessId, Duration)| {
+        let fills_it = |it: &Fault| matches!(it.harm, Harm::FillDisk(full) if full == replica);
+        history.faults.iter().any(|it| fills_it(it) && it.is_felt(&(at..at), Duration::ZERO))
+    };
+    let writes = history.failed_writes.iter().filter(|it| !was_filled(it));
+    let writes = writes.map(|(replica, at)| format!("{replica:?} filled its own disk at {at:?}"));
+    leases.chain(writes).collect()
 }
 
 /// Between tokens, and after the last. The checker times the wait for the first.
@@ -425,33 +358,31 @@ fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
     pauses.into_iter().flatten()
 }
 
-/// The checker takes a conflict for a refused retry, as it cannot know of another body or sample.
-fn without_clashes(record: &Record, may_clash: bool) -> Record {
-    let mut record = record.clone();
-    for connection in &mut record.connections {
-        if may_clash && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
+/// The checker knows of no other body, so it takes a conflict for a refused retry. Nor does it know that
+/// an ID may have a new answer after a cancel's minute.
+fn without_clashes(record: &Record, rivals: &[&Record]) -> Record {
+    let (with_its_id, mut whole) = ([rivals, &[record]].concat(), record.clone());
+    for connection in &mut whole.connections {
+        if !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
             connection.outcome = Outcome::Error(ErrorCode::Other);
         }
+        let is_another_reading =
+            connection.sent > record.due && record.conduct.duplicate_after.is_some();
+        if is_another_reading && may_be_freed(&with_its_id, record.due..connection.ended) {
+            connection.flaw = None;
+        }
     }
-    record
+    whole
 }
 
 impl World {
-    /// Waits for a leader, and for a new table's restrictions to end. An operator who has been away
-    /// comes back, if the wait for that would be long.
+    /// Waits for each shard to have a leader, and for any gateway that has lost its lease to start again.
     fn await_table(&mut self) -> Option<String> {
-        self.setup.table.is_attended |= self.setup.table.lease > IDS_REFUSED_FOR;
-        let mut limit = 2 * IDS_REFUSED_FOR;
-        while !limit.is_zero() {
-            let waited = self.wait(limit, Self::has_an_open_table);
-            if waited.is_zero() {
-                return None;
-            }
-            // The gateways restore, and any that have lost their leases start again.
+        let waited = self.wait(TABLE_RECOVERY, Self::has_leaders);
+        if !waited.is_zero() {
             self.run_until(self.now() + 3 * RENEWAL);
-            limit = limit.saturating_sub(waited + 3 * RENEWAL);
         }
-        Some("the ID table did not recover".into())
+        (waited > TABLE_RECOVERY).then(|| "the ID table did not recover".into())
     }
 
     /// Runs from the healing until the clients are done. Every page is timed from the healing or,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! seed ─▶ Scenario ─▶ World: clients ⇄ shells(Gateway, Worker, FaultyNic, Replica) ⇄ network
-//!                       └─▶ the lab's checker, the memory's assertions, and the state at the end
+//!                       └─▶ the lab's checker, the disks' ledger, the memory's assertions, and the state at the end
 //! ```
 //!
 //! One thread takes events from one queue, and all chance comes from the seed, so a run replays
@@ -12,12 +12,15 @@
 //! `fleet` puts realistic traffic on the same kind of world, and scores it instead.
 
 mod agenda;
+mod answers;
 #[cfg(test)]
 mod cancel_tests;
 pub mod cli;
 mod clients;
 mod clock;
 mod conditions;
+#[cfg(test)]
+mod disk_tests;
 mod events;
 mod excuses;
 mod faults;
@@ -26,6 +29,7 @@ mod history;
 mod hits;
 mod ids;
 mod judge;
+mod ledger;
 mod load;
 #[cfg(test)]
 mod membership_tests;
@@ -38,7 +42,6 @@ mod model_tests;
 mod models;
 mod network;
 mod nodes;
-mod placements;
 mod reach;
 #[cfg(test)]
 mod regressions;
@@ -65,8 +68,8 @@ mod zones;
 pub use hits::Hits;
 pub use judge::Run;
 pub use scenario::{
-    BIT_FLIP_SEEDS_FROM, CLASS_SEEDS, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, HOST_TIER_SEEDS_FROM,
-    MODEL_SEEDS, REUSE_SEEDS, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario,
-    TABLE_SEEDS_FROM, ZONE_SEEDS_FROM,
+    BIT_FLIP_SEEDS_FROM, CLASS_SEEDS, DISK_SEEDS, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM,
+    HOST_TIER_SEEDS_FROM, MODEL_SEEDS, REUSE_SEEDS, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM,
+    Scenario, TABLE_SEEDS_FROM, ZONE_SEEDS_FROM,
 };
 pub use sweep::{Sweep, sweep};

@@ -38,7 +38,7 @@ impl Scenario {
     pub(crate) fn was_loaded(&self, record: &Record, refused: &Connection, all: &[Record]) -> bool {
         let lengths = self.lengths_open(record, refused.sent..refused.ended, all);
         let pass_time = |&tokens: &usize| match (record.class, self.setup.engine) {
-            (Class::Batch, Engine::Sampling) => STEP + STEP * tokens as u32 / 100,
+            (Class::Batch, Engine::Vllm) => STEP + STEP * tokens as u32 / 100,
             _ => self.setup.profile.chunk(tokens, 0),
         };
         let full =

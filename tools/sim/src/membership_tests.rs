@@ -24,6 +24,7 @@ pub(crate) const REPLICAS: [usize; 2] = [3, 5];
 
 pub(crate) const CANCELLED: Fate = Fate::Failed(Outcome::Error(ErrorCode::Cancelled));
 pub(crate) const UNAVAILABLE: Fate = Fate::Failed(Outcome::Error(ErrorCode::Unavailable));
+pub(crate) const EXPIRED: Fate = Fate::Failed(Outcome::Error(ErrorCode::Expired));
 pub(crate) const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflict));
 
 impl Scenario {
@@ -699,7 +700,7 @@ fn no_fault_of_the_list_excuses_a_failed_cancel() {
         let ((mut world, records), sent) = (scenario.play(), Duration::from_secs(10));
         world.run_until(2 * sent);
         let cancel = Cancel { gateway: FIRST.0, sent, answered: sent, status: Some(503) };
-        assert!(!Excuses::new(&scenario, &world.history).may_fail(cancel, &[&records[0]]));
+        assert!(!Excuses::new(&scenario, &world).may_fail(cancel, &[&records[0]]));
     }
 }
 

@@ -62,7 +62,7 @@ fn with_no_restrictions_it_confirms_them_and_the_judge_finds_that_false() {
 fn with_no_swap_two_duplicates_draw_two_samples_and_the_judge_finds_that() {
     let mut scenario =
         Scenario::roomy(3, 2).streaming(SECOND, 500..501, 1, None).duplicated_after(1);
-    scenario.setup.engine = Engine::Sampling;
+    scenario.setup.engine = Engine::Vllm;
     scenario.must_catch(Mistake::NoSwap, "two answers");
 }
 
@@ -129,7 +129,7 @@ fn with_no_swap_one_id_has_two_answers() {
 #[test]
 fn with_no_swap_of_holders_a_zone_that_is_cut_off_gives_a_second_answer() {
     let cuts_a_sampling_fleet = |scenario: &Scenario, fault: &Fault| {
-        scenario.setup.engine == Engine::Sampling && fault.sides().is_some()
+        scenario.setup.engine == Engine::Vllm && fault.sides().is_some()
     };
     assert_is_caught(
         Mistake::NoSwapOfHolders,

@@ -10,6 +10,7 @@ use baton_lab::traffic::{Lane, Plan, PlanId, Traffic};
 use crate::faults::Harm;
 use crate::ids::ProcessId;
 use crate::models::{ModelSetup, Naming};
+use crate::setup::Engine;
 use crate::shells::Shell;
 use crate::{ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, MODEL_SEEDS, Scenario, TABLE_SEEDS_FROM};
 
@@ -104,8 +105,8 @@ fn an_answer_is_all_of_one_version_whatever_fails() {
             let mut scenario = Scenario::from_seed(seed);
             scenario.setup.models.naming = Naming::None;
             scenario.scripts.iter_mut().for_each(|script| script.plan.model = 0);
+            scenario.setup.engine = Engine::Fake;
             let mut world = scenario.world(false);
-            world.clients.keeps_samples = true;
             world.wait(Duration::from_secs(120), |world| world.clients.are_done());
             for script in &scenario.scripts {
                 for reading in world.clients.readings.get(&script.plan.id).into_iter().flatten() {

@@ -1,13 +1,14 @@
-//! When the faults may have kept the ID table from answering, and for how long it may be restricted.
+//! When the faults may have kept one shard of the ID table from answering.
 //!
 //! It is worked out from the faults, and from which replica led when each came. A replica's own
 //! account of its health counts for nothing.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use crate::faults::{Fault, Harm};
-use crate::history::{Founding, History, Tenure};
+use crate::history::{History, Shard, Tenure};
 use crate::ids::ProcessId;
 use crate::setup::Setup;
 use crate::spans::Spans;
@@ -22,42 +23,44 @@ const RETURN: Duration = Duration::from_secs(1);
 /// - promises.md: "under 0.2 s of refusals"
 const FAILOVER: Duration = Duration::from_millis(200);
 
-/// For so long a replica waits for a commit among a majority, before it gives its table up.
-const STUCK: Duration = Duration::from_secs(10);
+/// For a leader to find that its own disk is slow or hangs, and to hand over.
+const HANDOVER: Duration = Duration::from_secs(1);
+
+/// The most syncs in a row that it takes to rejoin, to elect a leader and to commit.
+const SYNCS_IN_A_ROW: u32 = 8;
 
 /// Enough for a gateway that reaches the table to take a lease, and to tell it all that it has to.
 pub(crate) const EXCHANGE: Duration = Duration::from_millis(200);
 
-/// For so long a new table refuses clients' own IDs.
-pub(crate) const IDS_REFUSED_FOR: Duration = Duration::from_secs(61);
-
-/// How often a gateway renews its lease, and so hears that a restriction is over.
+/// How often a gateway renews its lease.
 pub(crate) const RENEWAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Reach<'a> {
     history: &'a History,
     lease: Duration,
-    /// While there may be no majority of replicas that have caught up and can hear each other.
-    pub(crate) lost_majorities: Spans,
-    /// Those, and the elections.
+    /// While there may be no leader with a majority of replicas that have caught up.
     silences: Spans,
     /// For each gateway: those, and whatever else may keep it from the table.
     hindrances: Vec<Spans>,
+    /// While the table is in reach, and a commit may have to wait for a disk that is slow or hangs.
+    pub(crate) slowdowns: Spans,
 }
 
 impl<'a> Reach<'a> {
-    pub(crate) fn new(setup: &Setup, history: &'a History) -> Self {
-        let lost_majorities = lost_majorities(setup, &history.faults);
-        let silences = Spans::from_iter(lost_majorities.iter().chain(failovers(setup, history)));
+    pub(crate) fn new(setup: &Setup, history: &'a History, shard: usize) -> Self {
+        let group = Group::new(setup, history, shard);
+        let slowdowns = group.slowdowns();
+        let silences = group.lost_majorities(false).into_iter().chain(group.failovers());
+        let silences = Spans::from_iter(silences.map(|it| group.prolonged(it)));
         let hindrances = |gateway| {
             let hinders = |fault: &&Fault| {
                 fault.victim() == Some(gateway) && !fault.ends_its_victim_cleanly()
-                    || history.leaders_in(fault.felt()).any(|it| fault.parts(it, gateway))
+                    || group.past.leaders_in(fault.felt()).any(|it| fault.parts(it, gateway))
             };
             silences.iter().chain(history.faults.iter().filter(hinders).map(Fault::felt)).collect()
         };
         let hindrances = (0..setup.gateways).map(ProcessId).map(hindrances).collect();
-        Self { history, lease: setup.table.lease, lost_majorities, silences, hindrances }
+        Self { history, lease: setup.table.lease, silences, hindrances, slowdowns }
     }
 
     /// When that gateway may have been unable to reach the table.
@@ -65,9 +68,14 @@ impl<'a> Reach<'a> {
         &self.hindrances[gateway.0]
     }
 
+    /// Those times, and the slowdowns.
+    pub(crate) fn delays(&self, gateway: ProcessId) -> Spans {
+        self.hindrances(gateway).iter().chain(self.slowdowns.iter()).collect()
+    }
+
     /// By when the table must have heard what the gateway had to tell it at that time, if it lived.
     pub(crate) fn heard_by(&self, gateway: ProcessId, at: Duration) -> Duration {
-        self.hindrances(gateway).after_a_gap(at, EXCHANGE)
+        self.delays(gateway).after_a_gap(at, EXCHANGE)
     }
 
     /// Whether that life may have had no time yet to take a lease.
@@ -81,6 +89,14 @@ impl<'a> Reach<'a> {
         self.hindrances(gateway).after_a_gap(since, RENEWAL + EXCHANGE) > at
     }
 
+    /// Whether that life may be out of the table's reach in that time, or be over and still have its lease.
+    pub(crate) fn may_be_silent(&self, life: &Tenure, time: &Range<Duration>) -> bool {
+        match life.during.end.min(life.lapsed_at).min(life.stopped_at) <= time.end {
+            true => time.start <= self.lease_ends_by(life),
+            false => self.hindrances(life.gateway).meet(time),
+        }
+    }
+
     /// By when the table must have ended the lease of a life that is over.
     pub(crate) fn lease_ends_by(&self, tenure: &Tenure) -> Duration {
         let Tenure { gateway, during, stopped_at, retired_at, .. } = tenure;
@@ -89,63 +105,17 @@ impl<'a> Reach<'a> {
         let succeeded = self.history.successors(tenure);
         let succeeded =
             succeeded.filter_map(|it| in_life(self.heard_by(*gateway, it.during.start), it));
-        let retired = self.silences.after_a_gap(*retired_at, 2 * EXCHANGE);
+        let retired = self.standstills().after_a_gap(*retired_at, 2 * EXCHANGE);
         // Its last renewal may be applied only when the table is next at work.
         let run_out = self.table_time_after(during.end, self.lease);
         succeeded.chain(released).fold(retired.min(run_out), Duration::min)
     }
 
-    /// Until when the table may refuse an ID that a life which is over made up, and never announced.
-    pub(crate) fn refuses_unseen_ids_until(&self, tenure: &Tenure) -> Duration {
-        self.table_time_after(self.lease_ends_by(tenure), IDS_REFUSED_FOR)
-    }
-
-    /// When a new table may refuse clients' own IDs, and let no answer change its owner.
-    pub(crate) fn refusing_ids(&self) -> Spans {
-        self.new_tables()
-            .map(|it| self.restriction(it.at, IDS_REFUSED_FOR, it.none_lost_at))
-            .collect()
-    }
-
-    /// When a new table may confirm no cancel.
-    pub(crate) fn confirming_nothing(&self) -> Spans {
-        self.new_tables().map(|it| self.restriction(it.at, self.lease, it.confirmed_at)).collect()
-    }
-
-    /// Whether the gateway may have stayed away from a new table for so long that, by the end of that
-    /// time, the table serves an ID that only the gateway knows of.
-    /// - id-table.md: "Only the IDs of a gateway that stays away for those 61 s are forgotten"
-    pub(crate) fn may_be_forgotten(&self, gateway: ProcessId, time: &Range<Duration>) -> bool {
-        let Some(tenure) = self.history.tenure(gateway, time.start) else { return false };
-        let is_late = |it: &Founding| {
-            // Clocks may differ by 1%.
-            let opens_at = it.at + IDS_REFUSED_FOR.mul_f64(0.99);
-            let restored_by = self.heard_by(gateway, it.at);
-            opens_at <= time.end && (restored_by > opens_at || restored_by > tenure.during.end)
-        };
-        self.new_tables().filter(|it| it.at >= tenure.during.start).any(is_late)
-    }
-
-    /// The tables after the first, which was confirmed before anything happened.
-    pub(crate) fn new_tables(&self) -> impl Iterator<Item = &'a Founding> + use<'a> {
-        self.history.tables.iter().skip(1)
-    }
-
-    fn restriction(
-        &self,
-        from: Duration,
-        length: Duration,
-        lifted_at: Duration,
-    ) -> Range<Duration> {
-        let lifted_by = self.silences.after_a_gap(lifted_at, 2 * EXCHANGE);
-        from..lifted_by.min(self.table_time_after(from, length))
-    }
-
     /// By when the table's time has gone on by `length`. It stands still while there is no leader, and
     /// a leader's clock may be 1% slow.
-    fn table_time_after(&self, start: Duration, length: Duration) -> Duration {
+    pub(crate) fn table_time_after(&self, start: Duration, length: Duration) -> Duration {
         let mut left = length.mul_f64(1.011) + EXCHANGE;
-        for gap in self.silences.gaps(&(start..Duration::MAX)) {
+        for gap in self.standstills().gaps(&(start..Duration::MAX)) {
             if gap.end - gap.start >= left {
                 return gap.start + left;
             }
@@ -153,50 +123,102 @@ impl<'a> Reach<'a> {
         }
         Duration::MAX
     }
+
+    fn standstills(&self) -> Spans {
+        self.silences.iter().chain(self.slowdowns.iter()).collect()
+    }
 }
 
-/// The times at which half of the replicas or more were troubled at once, and what it takes to get
-/// over that. Meanwhile a new table may have only a bare majority, so any further fault prolongs it.
-fn lost_majorities(setup: &Setup, faults: &[Fault]) -> Spans {
-    let faults = Vec::from_iter(faults.iter().filter(|it| !it.troubled_replicas(setup).is_empty()));
-    let is_lost = |at: Duration| {
-        let felt = faults.iter().filter(|it| it.felt().contains(&at));
-        let mut troubled = Vec::from_iter(felt.flat_map(|it| it.troubled_replicas(setup)));
-        troubled.sort();
-        troubled.dedup();
-        troubled.len() > setup.table.replicas / 2
-    };
-    let mut edges = Vec::from_iter(faults.iter().flat_map(|it| [it.felt().start, it.felt().end]));
-    edges.sort();
-    let losses = edges.windows(2).filter(|it| is_lost(it[0]));
-    let prolong = |loss: &[Duration]| {
-        // The survivors may give up one after another.
-        let refounding = (STUCK + RETURN) * (setup.table.replicas / 2) as u32;
-        let mut end = loss[1] + refounding;
-        for fault in &faults {
-            if loss[1] <= fault.last_strike() && fault.during.start <= end {
-                end = end.max(fault.last_strike() + refounding);
+/// One shard's replicas, and what has befallen them.
+struct Group<'a> {
+    replicas: BTreeSet<ProcessId>,
+    past: &'a Shard,
+    /// Each with the fewest replicas without which the others would feel nothing of it.
+    faults: Vec<(&'a Fault, BTreeSet<ProcessId>)>,
+}
+
+impl<'a> Group<'a> {
+    fn new(setup: &Setup, history: &'a History, shard: usize) -> Self {
+        let replicas = BTreeSet::from_iter(setup.replicas_of(shard));
+        let troubled = |fault: &Fault| match (&fault.harm, fault.sides()) {
+            (_, Some((one, other))) => {
+                std::cmp::min_by_key(one & &replicas, other & &replicas, BTreeSet::len)
             }
-        }
-        loss[0]..end
-    };
-    losses.map(prolong).collect()
-}
+            (&Harm::SlowDisk(replica, _), _) => &replicas & &[replica].into(),
+            _ => &replicas & &fault.victim().into_iter().collect(),
+        };
+        let faults = history.faults.iter().map(|it| (it, troubled(it)));
+        let faults = faults.filter(|(_, troubled)| !troubled.is_empty()).collect();
+        Self { replicas, past: &history.shards[shard], faults }
+    }
 
-/// The elections that faults may have caused. A follower's loss causes none, unless the leader is
-/// troubled too.
-fn failovers(setup: &Setup, history: &History) -> Vec<Range<Duration>> {
-    let touches = |fault: &Fault, replica| {
-        fault.victim() == Some(replica) || setup.replicas().any(|it| fault.parts(it, replica))
-    };
-    let faults = history.faults.iter().filter(|it| !it.troubled_replicas(setup).is_empty());
-    let failover = |fault: &Fault| {
-        let (start, end) = (fault.during.start, fault.last_strike());
-        let felt = || faults.clone().filter(|it| it.is_felt(&(start..end), it.recovery()));
-        let mut leaders = history.leaders_in(start..end + FAILOVER);
-        leaders.any(|leader| felt().any(|it| touches(it, leader))).then_some(start..end + FAILOVER)
-    };
-    faults.clone().filter_map(failover).collect()
+    /// The times at which no majority of the replicas were well and had caught up. A slow disk makes its
+    /// replica unwell only if `needs_speed`.
+    ///
+    /// One that has lost its proof catches up once it is well beside a majority that have, or beside
+    /// all the others, or when the operator trusts it.
+    /// - id-table.md: "it waits for them, or for `baton ids trust`"
+    fn lost_majorities(&self, needs_speed: bool) -> Vec<Range<Duration>> {
+        let faults = self.faults.iter().filter(|(it, _)| needs_speed || it.sync_time().is_none());
+        let felt = |fault: &Fault| match fault.harm {
+            Harm::Abandon(_) => fault.during.start..Duration::MAX,
+            _ => self.prolonged(fault.felt()),
+        };
+        let faults = Vec::from_iter(faults.map(|(it, troubled)| (it, felt(it), troubled)));
+        let trusted = Vec::from_iter(self.past.trusted_at.iter().map(|&it| it + RETURN));
+        let edges = faults.iter().flat_map(|(_, felt, _)| [felt.start, felt.end]);
+        let edges = Vec::from_iter(BTreeSet::from_iter(edges.chain(trusted.iter().copied())));
+        let (majority, mut rejoining) = (self.replicas.len() / 2 + 1, BTreeSet::new());
+        let is_lost = |time: &Range<Duration>| {
+            let mut well = self.replicas.clone();
+            for (fault, _, troubled) in faults.iter().filter(|it| it.1.contains(&time.start)) {
+                well = &well - troubled;
+                rejoining.extend(troubled.iter().filter(|_| fault.voids_the_proof()));
+            }
+            let has_majority = (&well - &rejoining).len() >= majority;
+            if has_majority || well == self.replicas || trusted.contains(&time.start) {
+                rejoining = &rejoining - &well;
+            }
+            (&well - &rejoining).len() < majority
+        };
+        edges.windows(2).map(|it| it[0]..it[1]).filter(is_lost).collect()
+    }
+
+    /// The elections that faults may have caused. A follower's loss causes none, unless the leader is
+    /// troubled too.
+    fn failovers(&self) -> Vec<Range<Duration>> {
+        let touches = |fault: &Fault, replica| {
+            fault.victim() == Some(replica)
+                || self.replicas.iter().any(|&it| fault.parts(it, replica))
+        };
+        let faults = self.faults.iter().map(|(it, _)| *it).filter(|it| !it.slows_a_disk());
+        let failover = |fault: &Fault| {
+            let (start, end) = (fault.during.start, fault.last_strike());
+            let felt = || faults.clone().filter(|it| it.is_felt(&(start..end), it.recovery()));
+            let mut leaders = self.past.leaders_in(start..end + FAILOVER);
+            let has_hit = leaders.any(|leader| felt().any(|it| touches(it, leader)));
+            has_hit.then_some(start..end + FAILOVER)
+        };
+        faults.clone().filter_map(failover).collect()
+    }
+
+    /// A majority needs a slow disk, or the leader has one and has yet to hand over.
+    fn slowdowns(&self) -> Spans {
+        let of_disks = self.faults.iter().filter(|(it, _)| it.slows_a_disk());
+        let handovers = of_disks.flat_map(|(fault, troubled)| {
+            let terms = self.past.leaders.iter().filter(|(it, _)| troubled.contains(it));
+            let terms = terms.filter(|(_, it)| fault.is_felt(it, Duration::ZERO));
+            terms.map(|(_, term)| term.start.max(fault.during.start)).map(|at| at..at + HANDOVER)
+        });
+        self.lost_majorities(true).into_iter().chain(handovers).collect()
+    }
+
+    /// What is done in that time takes longer, if it ends while a disk is slow.
+    fn prolonged(&self, time: Range<Duration>) -> Range<Duration> {
+        let felt = self.faults.iter().filter(|(it, _)| it.is_felt(&(time.end..time.end), RETURN));
+        let sync_time = felt.filter_map(|(it, _)| it.sync_time()).max().unwrap_or_default();
+        time.start..time.end.saturating_add(SYNCS_IN_A_ROW * sync_time)
+    }
 }
 
 impl Fault {
@@ -225,13 +247,16 @@ impl Fault {
         )
     }
 
-    /// The fewest replicas without which the others would feel nothing of it.
-    fn troubled_replicas(&self, setup: &Setup) -> Vec<ProcessId> {
-        let Some((one, other)) = self.sides() else {
-            return Vec::from_iter(self.victim().filter(|&it| setup.is_replica(it)));
-        };
-        let sides = [one, other]
-            .map(|side| Vec::from_iter(setup.replicas().filter(|it| side.contains(it))));
-        sides.into_iter().min_by_key(Vec::len).unwrap_or_default()
+    /// Whether a replica that it befalls can no longer tell by itself that its disk is current.
+    fn voids_the_proof(&self) -> bool {
+        matches!(self.harm, Harm::Lose(_) | Harm::LoseDisk(..) | Harm::FillDisk(_))
+    }
+
+    fn slows_a_disk(&self) -> bool {
+        matches!(self.harm, Harm::SlowDisk(..) | Harm::HangDisk(_))
+    }
+
+    fn sync_time(&self) -> Option<Duration> {
+        if let Harm::SlowDisk(_, sync_time) = self.harm { Some(sync_time) } else { None }
     }
 }

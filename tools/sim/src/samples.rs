@@ -1,9 +1,9 @@
-//! What clients have read from an engine that samples. No answer can be known beforehand, so each
-//! reading is checked against itself, and against the others of its ID.
+//! What clients have read. No sampled answer can be known beforehand, so each reading is checked against
+//! itself, against the others of its ID, and against the [ledger](crate::ledger).
 
 use std::time::Duration;
 
-use baton_model::TokenId;
+use baton_model::{Reference, SampledAnswer, TokenId, Word};
 
 use crate::vllm::Context;
 
@@ -11,7 +11,6 @@ use crate::vllm::Context;
 pub(crate) struct Token {
     pub(crate) id: TokenId,
     pub(crate) at: Duration,
-    pub(crate) gateway: usize,
 }
 
 /// Where two readings first differ.
@@ -26,17 +25,28 @@ pub(crate) struct Fork {
 #[derive(Clone, Default)]
 pub(crate) struct Reading {
     pub(crate) tokens: Vec<Token>,
+    /// What the usage log calls the answer, on each connection, with when that began.
+    pub(crate) bills: Vec<(Duration, u64)>,
     pub(crate) is_finished: bool,
 }
 
 impl Reading {
-    /// The first token that does not follow from the prompt and the tokens before it.
+    /// The first token of a [stand-in](crate::vllm)'s that does not follow from the prompt and the tokens before it.
     pub(crate) fn splice(&self, prompt: &[TokenId]) -> Option<usize> {
         let mut context = Context::of(prompt);
         self.tokens.iter().position(|&Token { id: token, .. }| {
             let before = context;
             context = context.followed_by(token);
             !before.allows(token)
+        })
+    }
+
+    /// The same for the fake model, whose `reference` has the prompt.
+    pub(crate) fn splice_of_words(&self, reference: Reference) -> Option<usize> {
+        let (mut answer, mut tokens) =
+            (SampledAnswer::new(reference), self.tokens.iter().enumerate());
+        tokens.position(|(position, token)| {
+            Word::with_id(token.id).is_none_or(|word| !answer.accept(position, &word.text()))
         })
     }
 
@@ -59,9 +69,9 @@ mod tests {
         let draw = |chance| {
             let token = context.draw(chance);
             context = context.followed_by(token);
-            Token { id: token, at: Duration::ZERO, gateway: 0 }
+            Token { id: token, at: Duration::ZERO }
         };
-        Reading { tokens: chances.map(draw).into(), is_finished: true }
+        Reading { tokens: chances.map(draw).into(), bills: Vec::new(), is_finished: true }
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use baton_ids::replica::Settings;
 use baton_lab::traffic::model_name;
 use baton_model::{PageLayout, Profile};
+use baton_protocol::table::Shard;
 use baton_protocol::{Role, ServedModel};
 use baton_transport::FenceKind;
 use baton_worker::Sabotage;
@@ -39,20 +41,32 @@ pub(crate) struct Setup {
     pub(crate) conditions: Conditions,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Engine {
     /// Baton's own worker, with the fake model and real pages.
+    #[default]
     Fake,
+    /// The same with `--sampled`, so that an answer which is made again has another text.
+    SampledFake,
     /// The worker that stands before a vLLM, with a [stand-in](crate::vllm) for the vLLM.
-    Sampling,
+    Vllm,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TableSetup {
+    pub(crate) shards: usize,
+    /// Of each shard.
     pub(crate) replicas: usize,
     pub(crate) lease: Duration,
-    /// Whether the operator confirms each new table, as soon as that is the truth.
-    pub(crate) is_attended: bool,
+    pub(crate) keep_answers: Duration,
+    /// Of a disk with no fault.
+    pub(crate) sync_time: Duration,
+    /// A replica's log is compacted once it has this much, unless that is the default.
+    pub(crate) log_bytes: Option<u64>,
+    /// Of each disk, if they are small enough to fill.
+    pub(crate) disk_bytes: Option<u64>,
+    /// Whether the operator confirms the table as soon as it is founded.
+    pub(crate) is_confirmed: bool,
     #[cfg(test)]
     pub(crate) mistake: Option<Mistake>,
 }
@@ -60,11 +74,31 @@ pub(crate) struct TableSetup {
 impl Default for TableSetup {
     fn default() -> Self {
         Self {
+            shards: 1,
             replicas: 3,
             lease: Duration::from_mins(10),
-            is_attended: true,
+            keep_answers: Duration::from_mins(30),
+            sync_time: Duration::from_micros(500),
+            log_bytes: None,
+            disk_bytes: None,
+            is_confirmed: true,
             #[cfg(test)]
             mistake: None,
+        }
+    }
+}
+
+impl TableSetup {
+    /// Of the replica at that place in the whole list.
+    pub(crate) fn settings(&self, place: usize) -> Settings {
+        let usual = Settings::new(place % self.replicas, self.replicas);
+        Settings {
+            shard: Shard { index: (place / self.replicas) as u16, count: self.shards as u16 },
+            lease: self.lease,
+            keep_answers: self.keep_answers,
+            purge_within: Settings::purge_within(self.keep_answers),
+            compact_after_bytes: self.log_bytes.unwrap_or(usual.compact_after_bytes),
+            ..usual
         }
     }
 }
@@ -75,14 +109,9 @@ impl Default for TableSetup {
 pub(crate) enum Mistake {
     /// A gateway goes on after its lease has run out.
     NoLeaseCheck,
-    /// A replica that has restarted votes before it has caught up.
-    EarlyVote,
-    /// A new table serves every ID and confirms every cancel at once.
-    NoRestrictions,
-    /// A gateway delivers the tokens of an answer that it has not become the owner of.
-    NoSwap,
-    /// A gateway leaves the holder of a backup with no swap.
-    NoSwapOfHolders,
+    Gateway(baton_gateway::Mistake),
+    Table(baton_ids::RuleMistake),
+    Replica(baton_ids::replica::Mistake),
 }
 
 /// Gateways come first, so a gateway's number is also its number in the lab's records. Then come
@@ -98,13 +127,29 @@ impl Setup {
             Role::Gateway => (0, self.gateways),
             Role::Prefill => (self.gateways, self.prefill),
             Role::Decode => (self.gateways + self.prefill, self.decode),
-            Role::Ids => (self.gateways + 2 * (self.prefill + self.decode), self.table.replicas),
+            Role::Ids => (
+                self.gateways + 2 * (self.prefill + self.decode),
+                self.table.shards * self.table.replicas,
+            ),
         };
         (first..first + count).map(ProcessId)
     }
 
     pub(crate) fn replicas(&self) -> impl ExactSizeIterator<Item = ProcessId> + use<> {
         self.with_role(Role::Ids)
+    }
+
+    pub(crate) fn replicas_of(&self, shard: usize) -> impl Iterator<Item = ProcessId> + use<> {
+        self.replicas().skip(shard * self.table.replicas).take(self.table.replicas)
+    }
+
+    /// A replica's place in the whole list.
+    pub(crate) fn ordinal_of(&self, process: ProcessId) -> Option<usize> {
+        process.0.checked_sub(self.replicas().next()?.0)
+    }
+
+    pub(crate) fn shard_of(&self, process: ProcessId) -> Option<usize> {
+        Some(self.ordinal_of(process)? / self.table.replicas)
     }
 
     /// Every process but the NICs, which share their workers' machines.
@@ -166,7 +211,7 @@ impl Setup {
     }
 
     pub(crate) fn is_replica(&self, process: ProcessId) -> bool {
-        self.replicas().next().is_some_and(|first| process >= first)
+        self.ordinal_of(process).is_some()
     }
 
     pub(crate) fn is_gateway(&self, process: ProcessId) -> bool {

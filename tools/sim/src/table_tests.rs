@@ -9,17 +9,13 @@ use crate::Scenario;
 use crate::cancel_tests::{FIRST, SECOND, THIRD};
 use crate::faults::Harm;
 use crate::ids::ProcessId;
-use crate::membership_tests::{CANCELLED, CONFLICT, REPLICAS, UNAVAILABLE};
+use crate::membership_tests::{CANCELLED, CONFLICT, EXPIRED, REPLICAS, UNAVAILABLE};
 use crate::setup::Engine;
+use crate::world::World;
 
 impl Scenario {
     pub(crate) fn with_lease(mut self, seconds: u64) -> Self {
         self.setup.table.lease = Duration::from_secs(seconds);
-        self
-    }
-
-    fn unattended(mut self) -> Self {
-        self.setup.table.is_attended = false;
         self
     }
 
@@ -55,13 +51,23 @@ impl Scenario {
         records
     }
 
+    /// The same, with no judge, after the test has done something to the world.
+    pub(crate) fn unjudged(&self, meddle: impl FnOnce(&mut World)) -> Vec<Record> {
+        let mut world = self.world(false);
+        meddle(&mut world);
+        world.await_clients(self.scripts.last().unwrap().plan.due);
+        let mut records = std::mem::take(&mut world.clients.tally.records);
+        records.sort_by_key(|record| record.id.0);
+        records
+    }
+
     #[track_caller]
-    fn statuses(&self) -> Vec<u16> {
+    pub(crate) fn statuses(&self) -> Vec<u16> {
         self.records().iter().filter_map(|it| it.cancel?.status).collect()
     }
 }
 
-fn is_hindered(record: &Record) -> bool {
+pub(crate) fn is_hindered(record: &Record) -> bool {
     record.fate() == UNAVAILABLE || record.cancel.is_some_and(|it| it.status != Some(200))
 }
 
@@ -77,7 +83,8 @@ fn each_loss_of_the_leader_refuses_under_a_fifth_of_a_second_of_requests() {
             it.at_leader(at..at + 500, harm(leader)).busy(at - 100..at + 400)
         };
         let records = (1000..41_000).step_by(2000).fold(calm, lose).records();
-        assert!(records[0].connections[0].longest_gap.length < Duration::from_millis(50));
+        let pause = records[0].connections[0].longest_gap.length;
+        assert!(pause < Duration::from_millis(200), "{pause:?}");
         for loss in records[1..].chunks(50) {
             assert!(loss.iter().filter(|it| is_hindered(it)).count() < 20, "{:?}", loss[0].due);
         }
@@ -126,9 +133,8 @@ fn a_gateway_that_is_cut_off_from_the_leader_alone_loses_nothing() {
 }
 
 #[test]
-fn a_zone_is_lost_with_the_leader_and_nobody_attends() {
-    let calm =
-        Scenario::roomy(5, 3).unattended().streaming(SECOND, 500..520, 4, None).busy(2500..4000);
+fn a_zone_is_lost_with_the_leader() {
+    let calm = Scenario::roomy(5, 3).streaming(SECOND, 500..520, 4, None).busy(2500..4000);
     let zone = [calm.replica(0), calm.replica(1), SECOND];
     let scenario =
         zone.into_iter().fold(calm, |it, lost| it.at_leader(2000..30_000, Harm::Lose(lost)));
@@ -141,7 +147,6 @@ fn a_zone_is_lost_with_the_leader_and_nobody_attends() {
 fn a_rolling_restart_of_the_replicas_keeps_every_id_and_cancel() {
     for replicas in REPLICAS {
         let calm = Scenario::roomy(replicas, 2)
-            .unattended()
             .streaming(FIRST, 500..510, 1, Some(50))
             .streaming(FIRST, 510..520, 1, None)
             .with(2000..2100, Harm::Kill(FIRST))
@@ -154,14 +159,16 @@ fn a_rolling_restart_of_the_replicas_keeps_every_id_and_cancel() {
 }
 
 #[test]
-fn with_no_table_streams_go_on_and_only_requests_with_no_id_are_served() {
+fn with_no_table_streams_wait_and_only_requests_with_no_id_are_served() {
     let mut scenario = Scenario::roomy(3, 2)
         .losing_every_replica(1000..9000)
         .streaming(FIRST, 500..501, 6, None)
         .streaming(FIRST, 2000..2002, 1, None);
     scenario.scripts[2].brings_no_id = true;
     let [running, with_an_id, with_none] = &scenario.records()[..] else { unreachable!() };
-    assert!(running.connections[0].longest_gap.length < Duration::from_millis(50));
+    let pause = running.connections[0].longest_gap.length;
+    assert!((Duration::from_secs(8)..Duration::from_secs(9)).contains(&pause), "{pause:?}");
+    assert!(running.connections.len() == 1 && with_none.connections[0].is_unlogged);
     assert_eq!(
         [running, with_an_id, with_none].map(Record::fate),
         [Fate::Complete, UNAVAILABLE, Fate::Complete]
@@ -182,7 +189,7 @@ fn a_cancel_ends_its_stream_at_another_gateway_while_there_is_no_leader() {
 }
 
 #[test]
-fn a_new_table_that_is_confirmed_has_every_id_and_cancel_within_seconds() {
+fn a_restart_of_every_replica_keeps_every_id_and_cancel() {
     for replicas in REPLICAS {
         let scenario = Scenario::roomy(replicas, 3)
             .streaming(FIRST, 500..510, 1, Some(50))
@@ -195,17 +202,19 @@ fn a_new_table_that_is_confirmed_has_every_id_and_cancel_within_seconds() {
     }
 }
 
+/// The judge knows only tables that are confirmed.
 #[test]
-fn one_that_is_not_refuses_ids_for_61_seconds_and_confirms_no_cancel_for_a_lease() {
-    let calm = Scenario::roomy(3, 2).with_lease(90).unattended().losing_every_replica(1000..1100);
+fn a_new_table_refuses_ids_for_61_seconds_and_confirms_no_cancel_for_a_lease() {
+    let mut calm = Scenario::roomy(3, 2).with_lease(90).losing_every_replica(1000..1100);
+    calm.setup.table.is_confirmed = false;
     let ask = |it: Scenario, at| it.asking(at..at + 1, None).asking(at + 1..at + 2, Some(0));
-    let scenario = [61_000, 64_000, 90_000, 93_500].into_iter().fold(calm, ask);
-    let fates = Vec::from_iter(scenario.records().iter().step_by(2).map(Record::fate));
+    let records = [60_000, 63_000, 89_000, 92_500].into_iter().fold(calm, ask).unjudged(|_| ());
+    let fates = Vec::from_iter(records.iter().step_by(2).map(Record::fate));
     assert_eq!(fates, [UNAVAILABLE, Fate::Complete, Fate::Complete, Fate::Complete]);
-    assert_eq!(scenario.statuses(), [503, 503, 503, 200]);
+    let statuses = Vec::from_iter(records.iter().filter_map(|it| it.cancel?.status));
+    assert_eq!(statuses, [503, 503, 503, 200]);
 }
 
-/// Only the table and the first gateway knew of the cancels.
 #[test]
 fn a_cancel_outlives_the_table_and_its_gateway_together() {
     let scenario = Scenario::roomy(3, 2)
@@ -213,23 +222,42 @@ fn a_cancel_outlives_the_table_and_its_gateway_together() {
         .losing_every_replica(2000..2100)
         .with(2000..2100, Harm::Kill(FIRST))
         .clashing(SECOND, 60_000..60_010);
-    assert_eq!(scenario.fates(10..20), [UNAVAILABLE; 10]);
+    assert_eq!(scenario.fates(10..20), [CANCELLED; 10]);
 }
 
-pub(crate) fn cancels_at_a_new_table_while_their_holder_is_cut_off() -> Scenario {
+fn cancels_after_a_restart_while_their_holder_is_cut_off() -> Scenario {
     let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..510, 10, Some(6000));
     let harm = scenario.cut_off(SECOND);
     scenario.with(1000..20_000, harm).losing_every_replica(2000..2100)
 }
 
 #[test]
-fn a_new_table_confirms_no_cancel_while_a_holder_is_cut_off() {
-    assert_eq!(cancels_at_a_new_table_while_their_holder_is_cut_off().statuses(), [503; 10]);
+fn a_table_that_has_restarted_confirms_no_cancel_while_a_holder_is_cut_off() {
+    assert_eq!(cancels_after_a_restart_while_their_holder_is_cut_off().statuses(), [503; 10]);
+}
+
+/// The operator discards the table, which alone knew of the holder.
+fn statuses_of_cancels_at_a_new_table(is_confirmed: bool) -> Vec<u16> {
+    let records = cancels_after_a_restart_while_their_holder_is_cut_off().unjudged(|world| {
+        world.run_until(Duration::from_millis(2500));
+        world.init();
+        world.run_until(Duration::from_secs(5));
+        if is_confirmed {
+            world.confirm();
+        }
+    });
+    records.iter().filter_map(|it| it.cancel?.status).collect()
+}
+
+#[test]
+fn nor_does_a_new_one_unless_the_operator_says_falsely_that_no_gateway_is_missing() {
+    assert_eq!(statuses_of_cancels_at_a_new_table(false), [503; 10]);
+    assert_eq!(statuses_of_cancels_at_a_new_table(true), [200; 10]);
 }
 
 #[test]
 fn a_gateway_with_no_table_ends_its_streams_resumably_after_nine_tenths_of_its_lease() {
-    for engine in [Engine::Fake, Engine::Sampling] {
+    for engine in [Engine::SampledFake, Engine::Vllm] {
         let mut scenario =
             Scenario::roomy(3, 2).with_lease(10).streaming(SECOND, 500..510, 20, None);
         scenario.setup.engine = engine;
@@ -266,7 +294,6 @@ fn gateways_that_are_lost_for_good_and_replaced_need_no_operator() {
     let newcomer = ProcessId(3);
     let mut scenario = Scenario::roomy(5, 4)
         .with_lease(10)
-        .unattended()
         .streaming(SECOND, 500..510, 30, Some(13_000))
         .with(2000..5000, Harm::Abandon(SECOND))
         .with(2000..5000, Harm::Abandon(THIRD))
@@ -277,9 +304,8 @@ fn gateways_that_are_lost_for_good_and_replaced_need_no_operator() {
     assert!(!scenario.records().iter().any(is_hindered));
 }
 
-/// Each gateway has a stream of the answer, and believes that it is the owner.
 #[test]
-fn a_stream_of_the_fake_model_goes_on_though_a_new_table_is_told_of_a_later_owner() {
+fn a_duplicate_and_a_resume_both_complete_whenever_the_replicas_restart() {
     for lost_at_ms in (1300..2300).step_by(200) {
         let mut scenario = Scenario::roomy(3, 2)
             .streaming(SECOND, 500..501, 6, None)
@@ -287,19 +313,14 @@ fn a_stream_of_the_fake_model_goes_on_though_a_new_table_is_told_of_a_later_owne
             .losing_every_replica(lost_at_ms..lost_at_ms + 100);
         scenario.scripts[0].plan.conduct.retry_after_tokens = Some(40);
         let connections = &scenario.records()[0].connections;
-        assert!(
-            connections[1..]
-                .iter()
-                .all(|it| !matches!(it.outcome, Outcome::Error(ErrorCode::Superseded))),
-            "{connections:?}"
-        );
-        assert!(matches!(connections[1].outcome, Outcome::Finished(_)), "{connections:?}");
+        let finished = connections.iter().filter(|it| matches!(it.outcome, Outcome::Finished(_)));
+        assert_eq!(finished.count(), 2, "{connections:?}");
     }
 }
 
 /// The second hears the first, which hears no other.
 #[test]
-fn a_table_is_founded_though_the_lowest_ordinal_reaches_no_majority() {
+fn a_table_restarts_though_the_lowest_ordinal_reaches_no_majority() {
     let scenario = Scenario::roomy(5, 2);
     let (one, other) = ([scenario.replica(0)].into(), scenario.setup.replicas().skip(2).collect());
     let scenario =
@@ -307,43 +328,51 @@ fn a_table_is_founded_though_the_lowest_ordinal_reaches_no_majority() {
     assert_eq!(scenario.asking(5000..5001, None).fates(0..1), [Fate::Complete]);
 }
 
-/// The duplicate detaches the stream, and the table is lost before either gateway can swap.
 #[test]
 fn one_of_two_duplicates_of_a_sampled_answer_completes_whenever_the_table_is_lost() {
     for lost_at_ms in 1000..1010 {
         let mut scenario = Scenario::roomy(3, 2)
-            .unattended()
             .streaming(SECOND, 500..501, 2, None)
             .duplicated_after(500)
             .losing_every_replica(lost_at_ms..1100);
-        scenario.setup.engine = Engine::Sampling;
+        scenario.setup.engine = Engine::Vllm;
         assert_eq!(scenario.fates(0..1), [Fate::Complete], "at {lost_at_ms} ms");
     }
 }
 
-/// The duplicate's swap reaches the table, and the answer to it is lost.
+/// The duplicate's open reaches the table, and the answer to it is lost.
 #[test]
 fn one_of_two_duplicates_of_a_sampled_answer_completes_though_the_winner_is_cut_off() {
     for cut_at_ms in 1000..1010 {
         let mut scenario =
             Scenario::roomy(3, 2).streaming(SECOND, 500..501, 2, None).duplicated_after(500);
-        scenario.setup.engine = Engine::Sampling;
+        scenario.setup.engine = Engine::Vllm;
         let (from, to) = (scenario.setup.replicas().collect(), [FIRST].into());
         scenario.with(cut_at_ms..9000, Harm::Partition { from, to, both_ways: false }).must_pass();
     }
 }
 
 #[test]
-fn a_made_up_id_that_the_table_never_heard_of_can_be_resumed_when_its_gateway_dies() {
-    for engine in [Engine::Fake, Engine::Sampling] {
+fn an_unlogged_answer_cannot_be_resumed_when_its_gateway_dies() {
+    for engine in [Engine::SampledFake, Engine::Vllm] {
         let mut scenario = Scenario::roomy(3, 2).streaming(SECOND, 2000..2001, 5, None);
         scenario.setup.engine = engine;
         let harm = scenario.cut_off(SECOND);
         let scenario = scenario.with(1000..4000, harm).with(3000..4000, Harm::Kill(SECOND));
         let record = &scenario.with_no_ids_at(SECOND).records()[0];
-        assert!(record.connections[0].tokens > 0);
-        assert_eq!(record.fate(), Fate::Complete, "a resume was refused");
+        assert!(record.connections[0].tokens > 0 && record.connections[0].is_unlogged);
+        assert_eq!(record.fate(), EXPIRED);
     }
+}
+
+#[test]
+fn nor_can_one_whose_gateway_has_had_no_table_for_over_a_minute() {
+    let mut scenario = Scenario::roomy(3, 2).streaming(SECOND, 70_000..70_001, 5, None);
+    scenario.setup.engine = Engine::Vllm;
+    let harm = scenario.cut_off(SECOND);
+    let scenario = scenario.with(900..72_000, harm).losing_every_replica(1000..1100);
+    let scenario = scenario.with(71_000..72_000, Harm::Kill(SECOND)).with_no_ids_at(SECOND);
+    assert_eq!(scenario.records()[0].fate(), EXPIRED);
 }
 
 #[test]
@@ -362,7 +391,6 @@ fn a_made_up_id_that_had_no_token_can_be_retried_while_its_gateway_is_silent() {
         .with_no_ids_at(SECOND)
         .duplicated_after(2000)
         .with(3000..9000, Harm::Freeze(SECOND));
-    // It is turned away, and its error has the ID.
     for worker in scenario.setup.workers() {
         scenario = scenario.with(100..2400, Harm::Kill(worker));
     }
@@ -373,8 +401,8 @@ fn a_made_up_id_that_had_no_token_can_be_retried_while_its_gateway_is_silent() {
 }
 
 #[test]
-fn a_stream_outlives_its_decode_under_a_new_table_that_nobody_confirms() {
-    let mut scenario = Scenario::roomy(3, 2).unattended().streaming(FIRST, 500..501, 10, None);
+fn a_stream_outlives_its_decode_after_a_restart_of_every_replica() {
+    let mut scenario = Scenario::roomy(3, 2).streaming(FIRST, 500..501, 10, None);
     scenario.setup.decode = 2;
     let scenario = scenario.losing_every_replica(2000..2100);
     let pauses = scenario.setup.workers().skip(1).map(|decode| {
@@ -384,13 +412,13 @@ fn a_stream_outlives_its_decode_under_a_new_table_that_nobody_confirms() {
     assert!(pauses.max() < Some(Duration::from_secs(5)), "a stream waited for the table");
 }
 
-/// Its gateway has the only log, and goes on from it with a new stream. Then a duplicate comes elsewhere.
+/// Its gateway goes on with a new stream, which it cannot commit. Then a duplicate comes elsewhere.
 #[test]
-fn a_sampled_answer_outlives_a_swap_that_never_reached_the_table() {
+fn a_sampled_answer_outlives_a_move_that_never_reached_the_table() {
     for cut_at_ms in (1000..2600).step_by(100) {
         let mut scenario =
             Scenario::roomy(3, 2).streaming(SECOND, 500..501, 5, None).duplicated_after(9000);
-        scenario.setup.engine = Engine::Sampling;
+        scenario.setup.engine = Engine::Vllm;
         let (from, to) = ([SECOND].into(), scenario.setup.replicas().collect());
         for worker in scenario.setup.workers() {
             scenario = scenario.with(1500..1600, Harm::Kill(worker));
@@ -402,18 +430,7 @@ fn a_sampled_answer_outlives_a_swap_that_never_reached_the_table() {
 }
 
 #[test]
-fn a_made_up_id_can_be_resumed_in_a_table_that_its_maker_never_joined() {
-    let mut scenario = Scenario::roomy(3, 2).streaming(SECOND, 70_000..70_001, 5, None);
-    scenario.setup.engine = Engine::Sampling;
-    let harm = scenario.cut_off(SECOND);
-    let scenario = scenario.with(900..72_000, harm).losing_every_replica(1000..1100);
-    let scenario = scenario.with(71_000..72_000, Harm::Kill(SECOND)).with_no_ids_at(SECOND);
-    assert_eq!(scenario.records()[0].fate(), Fate::Complete);
-}
-
-/// The resume comes while that retry waits for the ID's maker.
-#[test]
-fn a_made_up_id_can_be_resumed_beside_a_retry_from_its_start() {
+fn an_unlogged_id_gets_no_second_text_from_a_resume_or_a_retry_from_its_start() {
     for killed_at in (3800..4100).step_by(20) {
         let scenario = Scenario::roomy(3, 2)
             .streaming(SECOND, 2000..2001, 5, None)
@@ -422,8 +439,8 @@ fn a_made_up_id_can_be_resumed_beside_a_retry_from_its_start() {
         let harm = scenario.cut_off(SECOND);
         let scenario = scenario.with(1000..9000, harm).with(killed_at..9000, Harm::Kill(SECOND));
         let record = &scenario.records()[0];
-        let resume = record.connections.iter().find(|it| it.resumed_at > 0).unwrap();
-        assert!(resume.tokens > 0, "a resume was refused");
+        let outcomes = Vec::from_iter(record.connections[1..].iter().map(|it| it.outcome));
+        assert_eq!(outcomes, [Outcome::Error(ErrorCode::Expired); 2]);
     }
 }
 
@@ -457,7 +474,7 @@ fn every_refusal_is_in_time_just_after_a_majority_is_lost() {
 }
 
 fn assert_goes_on_after_losing_its_decode_with_the_table(engine: Engine) {
-    let mut scenario = Scenario::roomy(3, 2).unattended().streaming(FIRST, 500..501, 10, None);
+    let mut scenario = Scenario::roomy(3, 2).streaming(FIRST, 500..501, 10, None);
     scenario.setup.engine = engine;
     for worker in scenario.setup.workers() {
         scenario = scenario.with(3000..3100, Harm::Kill(worker));
@@ -467,12 +484,12 @@ fn assert_goes_on_after_losing_its_decode_with_the_table(engine: Engine) {
     // A client that does not stream sees only the second.
     let is_prompt = record.connections[0].longest_gap.length < Duration::from_secs(5)
         && record.ended() < Duration::from_secs(20);
-    assert!(is_prompt, "it waited for the restriction");
+    assert!(is_prompt, "it waited for too long");
 }
 
 #[test]
-fn a_stream_that_lost_its_decode_with_the_table_goes_on_once_there_is_a_new_one() {
-    assert_goes_on_after_losing_its_decode_with_the_table(Engine::Fake);
+fn a_stream_that_lost_its_decode_with_the_table_goes_on_once_that_is_back() {
+    assert_goes_on_after_losing_its_decode_with_the_table(Engine::SampledFake);
 }
 
 #[test]
@@ -509,7 +526,7 @@ fn no_request_is_refused_when_both_followers_lose_packets_to_their_leader() {
 #[test]
 fn a_sampled_answer_outlives_its_decode_and_the_table_while_its_gateway_is_paused() {
     let mut scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 10, None);
-    scenario.setup.engine = Engine::Sampling;
+    scenario.setup.engine = Engine::Vllm;
     for worker in scenario.setup.workers() {
         scenario = scenario.with(3100..3200, Harm::Kill(worker));
     }
@@ -521,42 +538,50 @@ fn a_sampled_answer_outlives_its_decode_and_the_table_while_its_gateway_is_pause
 fn a_sampled_answer_is_kept_for_a_client_that_waits_at_a_gateway_with_no_lease() {
     let mut scenario =
         Scenario::roomy(3, 2).with_lease(10).streaming(SECOND, 30_000..30_001, 1, None);
-    scenario.setup.engine = Engine::Sampling;
+    scenario.setup.engine = Engine::Vllm;
     scenario.scripts[0].plan.conduct.retry_after_tokens = Some(2);
     let record = &scenario.with(1000..200_000, Harm::Freeze(FIRST)).records()[0];
     assert_eq!(record.fate(), Fate::Complete);
 }
 
+#[test]
+fn a_table_serves_though_its_voters_reach_each_other_only_through_a_new_replica() {
+    let scenario = Scenario::roomy(3, 2).asking(30_000..30_001, None);
+    let (from, to) = ([scenario.replica(0)].into(), [scenario.replica(1)].into());
+    let restart = Harm::Kill(scenario.replica(2));
+    let cut = Harm::Partition { from, to, both_ways: true };
+    let mut world = scenario.with(1000..1100, restart).with(1050..60_000, cut).world(false);
+    world.run_until(Duration::from_secs(40));
+    assert_eq!(world.clients.tally.records[0].fate(), Fate::Complete, "there was no table");
+}
+
+#[test]
+fn a_stream_outlives_the_reuse_of_an_id_that_a_new_table_had_forgotten() {
+    let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 120, None);
+    let cut = scenario.cut_off(SECOND);
+    let scenario = scenario.clashing(FIRST, 75_000..75_001).with(1000..90_000, cut);
+    assert_eq!(scenario.losing_every_replica(2000..2100).fates(0..2), [Fate::Complete, CONFLICT]);
+}
+
+#[test]
+fn a_sampled_answer_that_lost_its_decode_with_the_table_goes_on_once_that_is_back() {
+    assert_goes_on_after_losing_its_decode_with_the_table(Engine::Vllm);
+}
+
+#[test]
+fn an_answer_that_cannot_be_retried_from_its_start_says_that_it_is_unlogged() {
+    let scenario = Scenario::roomy(3, 2)
+        .streaming(SECOND, 2000..2001, 5, None)
+        .with_no_ids_at(SECOND)
+        .duplicated_after(2000);
+    let harm = scenario.cut_off(SECOND);
+    let record = &scenario.with(1000..9000, harm).records()[0];
+    assert!(record.connections[0].is_unlogged && record.fate() == Fate::Complete);
+    assert_eq!(record.connections[1].outcome, Outcome::Error(ErrorCode::Expired));
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "there was no table")]
-    fn a_table_serves_though_its_voters_reach_each_other_only_through_a_new_replica() {
-        let scenario = Scenario::roomy(3, 2).asking(30_000..30_001, None);
-        let (from, to) = ([scenario.replica(0)].into(), [scenario.replica(1)].into());
-        let restart = Harm::Kill(scenario.replica(2));
-        let cut = Harm::Partition { from, to, both_ways: true };
-        let mut world = scenario.with(1000..1100, restart).with(1050..60_000, cut).world(false);
-        world.run_until(Duration::from_secs(40));
-        assert_eq!(world.clients.tally.records[0].fate(), Fate::Complete, "there was no table");
-    }
-
-    #[test]
-    #[should_panic(expected = "Error(Conflict) without cause")]
-    fn a_stream_outlives_the_reuse_of_an_id_that_a_new_table_had_forgotten() {
-        let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 120, None);
-        let cut = scenario.cut_off(SECOND);
-        let scenario = scenario.clashing(FIRST, 75_000..75_001).with(1000..90_000, cut);
-        scenario.losing_every_replica(2000..2100).must_pass();
-    }
-
-    /// Only its decode could have told whether another gateway took it over, in the lost table.
-    #[test]
-    #[should_panic(expected = "it waited for the restriction")]
-    fn a_sampled_answer_that_lost_its_decode_with_the_table_goes_on_once_there_is_a_new_one() {
-        assert_goes_on_after_losing_its_decode_with_the_table(Engine::Sampling);
-    }
 
     /// Its open is answered, so it next needs the table at its first token.
     #[test]
@@ -588,18 +613,5 @@ mod known_issues {
         }
         let hindered = scenario.records().iter().filter(|it| is_hindered(it)).count();
         assert_eq!(hindered, 0, "some were hindered");
-    }
-
-    /// With no event id, nothing says which body the ID has, or where its stream is.
-    #[test]
-    #[should_panic(expected = "a retry was refused")]
-    fn a_made_up_id_that_the_table_never_heard_of_can_be_retried_from_its_start() {
-        let scenario = Scenario::roomy(3, 2)
-            .streaming(SECOND, 2000..2001, 5, None)
-            .with_no_ids_at(SECOND)
-            .duplicated_after(2000);
-        let harm = scenario.cut_off(SECOND);
-        let record = &scenario.with(1000..9000, harm).records()[0];
-        assert!(record.connections[1].tokens > 0, "a retry was refused");
     }
 }

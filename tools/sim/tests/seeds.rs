@@ -3,9 +3,9 @@
 use std::{panic, thread};
 
 use baton_sim::{
-    BIT_FLIP_SEEDS_FROM, CLASS_SEEDS, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, HOST_TIER_SEEDS_FROM,
-    Hits, MODEL_SEEDS, REUSE_SEEDS, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario,
-    TABLE_SEEDS_FROM, ZONE_SEEDS_FROM, sweep,
+    BIT_FLIP_SEEDS_FROM, CLASS_SEEDS, DISK_SEEDS, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM,
+    HOST_TIER_SEEDS_FROM, Hits, MODEL_SEEDS, REUSE_SEEDS, SAMPLING_SEEDS_FROM,
+    SLOW_LINK_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM, ZONE_SEEDS_FROM, sweep,
 };
 
 #[test]
@@ -94,14 +94,25 @@ fn promises_hold_while_replicas_and_leases_are_lost_whether_the_engine_samples_o
         let sweep = sweep(first..first + 200, threads, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 
-        let Hits { elections, tables_founded, leases_lost, .. } = sweep.hits;
-        let hits = [elections, tables_founded, leases_lost];
+        let Hits { elections, power_cuts, leases_lost, .. } = sweep.hits;
+        let hits = [elections, power_cuts, leases_lost];
         assert!(
             hits.iter().all(|&count| count > 5),
             "the table had too little trouble: {}",
             sweep.hits
         );
     }
+}
+
+#[test]
+fn promises_hold_while_disks_fail_and_whole_fleets_lose_power() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let sweep = sweep(DISK_SEEDS.start..DISK_SEEDS.start + 600, threads, || ());
+    assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+
+    let Hits { power_cuts, disks_lost, disks_full, trusts, requests_unlogged, .. } = sweep.hits;
+    let hits = [power_cuts, disks_lost, disks_full, trusts, requests_unlogged];
+    assert!(hits.iter().all(|&count| count > 5), "the faults hit too little: {}", sweep.hits);
 }
 
 #[test]
@@ -134,8 +145,8 @@ fn promises_hold_while_zones_are_killed_and_cut_off() {
         let sweep = sweep(first..first + 200, threads, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 
-        let Hits { elections, streams_moved, backups_taken, .. } = sweep.hits;
-        let hits = [elections, streams_moved, backups_taken];
+        let Hits { elections, streams_moved, runs_lost, .. } = sweep.hits;
+        let hits = [elections, streams_moved, runs_lost];
         assert!(hits.iter().all(|&count| count > 10), "the faults hit too little: {hits:?}");
     }
 }
@@ -161,7 +172,7 @@ fn an_id_is_kept_for_its_minute_and_is_then_free_across_longer_pauses_and_cuts()
 
 #[test]
 fn a_seed_replays_exactly() {
-    let later = [GATEWAY_SEEDS_FROM, TABLE_SEEDS_FROM, SAMPLING_SEEDS_FROM];
+    let later = [GATEWAY_SEEDS_FROM, TABLE_SEEDS_FROM, SAMPLING_SEEDS_FROM, DISK_SEEDS.start];
     let seeds = || (0..50).chain(later.into_iter().flat_map(|first| first..first + 20));
     let fingerprints = || seeds().map(|seed| Scenario::from_seed(seed).run(false).fingerprint);
     assert!(fingerprints().eq(fingerprints()));
@@ -196,40 +207,46 @@ fn a_load_that_is_not_checked_is_caught() {
     assert!(is_caught);
 }
 
+#[track_caller]
+fn assert_pass(seeds: &[u64]) {
+    let failures = seeds.iter().flat_map(|&seed| sweep(seed..seed + 1, 1, || ()).failures);
+    let failures = Vec::from_iter(failures);
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn a_parked_log_that_two_gateways_took_outlives_the_table() {
+    assert_pass(&[16_041_001_694, 16_041_002_959, 712_041_000_355]);
+}
+
+#[test]
+fn a_stream_outlives_its_zone_just_after_a_cut_from_its_holder_has_healed() {
+    assert_pass(&[502_041_000_682]);
+}
+
+#[test]
+fn duplicates_that_lose_their_decode_and_the_table_are_not_both_superseded() {
+    assert_pass(&[12_000_910_885]);
+}
+
+#[test]
+fn a_table_outlasts_a_restart_and_a_cut_between_its_other_replicas() {
+    assert_pass(&[10_000_910_076]);
+}
+
+#[test]
+fn a_sampled_answer_outlives_a_lost_table_among_other_faults() {
+    assert_pass(&[12_077_002_853, 13_077_003_994, 13_077_008_957, 16_077_000_010, 16_077_006_339]);
+}
+
+#[test]
+fn a_resume_is_served_once_a_burst_of_faults_in_the_table_is_over() {
+    assert_pass(&[10_077_005_832]);
+}
+
 /// Any change may move a seed off its fault. Then look for another of its kind before its row goes.
 mod known_issues {
     use super::*;
-
-    #[track_caller]
-    fn assert_pass(seeds: &[u64]) {
-        let failures = seeds.iter().flat_map(|&seed| sweep(seed..seed + 1, 1, || ()).failures);
-        let failures = Vec::from_iter(failures);
-        assert!(failures.is_empty(), "{failures:?}");
-    }
-
-    #[test]
-    #[should_panic(expected = "Error(Unavailable) without cause")]
-    fn a_parked_log_that_two_gateways_took_outlives_the_table() {
-        assert_pass(&[16_041_001_694, 16_041_002_959, 712_041_000_355]);
-    }
-
-    #[test]
-    #[should_panic(expected = "Error(Unavailable) without cause")]
-    fn a_stream_outlives_its_zone_just_after_a_cut_from_its_holder_has_healed() {
-        assert_pass(&[502_041_000_682]);
-    }
-
-    #[test]
-    #[should_panic(expected = "1 bad endings")]
-    fn duplicates_that_lose_their_decode_and_the_table_are_not_both_superseded() {
-        assert_pass(&[12_000_910_885]);
-    }
-
-    #[test]
-    #[should_panic(expected = "a table was given up without cause")]
-    fn a_table_outlasts_a_restart_and_a_cut_between_its_other_replicas() {
-        assert_pass(&[10_000_910_076]);
-    }
 
     #[test]
     #[should_panic(expected = "outlasted its cancel")]
@@ -241,23 +258,5 @@ mod known_issues {
     #[should_panic(expected = "without cause")]
     fn a_leaders_death_costs_only_a_moment_though_votes_split() {
         assert_pass(&[12_077_002_987]);
-    }
-
-    #[test]
-    #[should_panic(expected = "Error(Unavailable) without cause")]
-    fn a_sampled_answer_outlives_a_lost_table_among_other_faults() {
-        assert_pass(&[
-            12_077_002_853,
-            13_077_003_994,
-            13_077_008_957,
-            16_077_000_010,
-            16_077_006_339,
-        ]);
-    }
-
-    #[test]
-    #[should_panic(expected = "Error(Unavailable) without cause")]
-    fn a_resume_is_served_once_a_burst_of_faults_in_the_table_is_over() {
-        assert_pass(&[10_077_005_832]);
     }
 }

@@ -50,11 +50,11 @@ impl Clients {
             return;
         }
         request.parts += 1;
-        let (script, trip) = (&request.script, network.trip());
-        network.post(gateway, trip, Input::Cancel(client, script.id()));
+        let (id, trip) = (request.naming.lock().id(), network.trip());
+        network.post(gateway, trip, Input::Cancel(client, id));
         let cancel = Cancel { gateway: gateway.0, sent, answered: sent, status: None };
         self.cancels.insert(client, PendingCancel { request: number, cancel });
-        if self.desk(gateway).maker.is_none() {
+        if self.desk(gateway).lease.is_none() {
             self.cancel_done(client, None, sent);
         }
     }

@@ -6,16 +6,22 @@ use std::time::Duration;
 use baton_gateway::{Chat, ClientId};
 use baton_lab::record::{ErrorCode, Outcome};
 use baton_model::TokenId;
+use baton_protocol::table::Id;
+use rand::Rng;
 
 use super::desk::Stream;
-use super::{Clients, Request};
+use super::{Clients, Naming, Request};
 use crate::events::{Act, Input};
 use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
 use crate::samples::Reading;
+use crate::setup::Engine;
 
 const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(200);
 const RECONNECTS_MAX: u32 = 100;
+
+/// A client that has half an answer goes on this slowly for as many tries again, which outlasts any fault.
+const LATE_RECONNECT_PAUSE: Duration = Duration::from_secs(5);
 
 impl Clients {
     /// Acts on the connections that have ended at that gateway.
@@ -36,18 +42,23 @@ impl Clients {
         let Request { script, clients, .. } = self.request(request);
         let is_first = clients.is_empty();
         let gateway = script.first_gateway.filter(|_| is_first).unwrap_or(any);
-        let (maker, keeps_samples) = (self.desk(gateway).maker.clone(), self.keeps_samples);
-        let Request { script, recorder, .. } = self.request(request);
-        if is_first && script.brings_no_id {
-            // With no gateway to make one up, the client tries again under an ID of its own.
-            script.made_up_id = maker.map(|it| it.make_up(script.id().tenant, 0));
+        let (is_running, keeps_samples) = (self.desk(gateway).lease.is_some(), self.keeps_samples);
+        let is_checked = self.engine != Engine::Vllm;
+        let chance = network.random.random();
+        let Request { script, recorder, naming, .. } = self.request(request);
+        // With no gateway to make one up, the client tries again under an ID of its own.
+        if is_running && is_first && script.brings_no_id {
+            *naming.lock() = Naming::made_up(Id::new(script.id().tenant, &Id::make_up(chance)));
         }
         let connection = recorder.lock().open(now, gateway.0);
         let stream = Stream {
             request,
             recorder: recorder.clone(),
+            naming: naming.clone(),
+            unanswered: None,
             connection,
             is_left_alone: script.plan.conduct.leaves_alone(),
+            is_checked,
             gateway,
             reaches_at: now,
             cursor: None,
@@ -74,18 +85,19 @@ impl Clients {
 
     fn connect(&mut self, stream: Stream, prompt: Vec<TokenId>, network: &mut Network) {
         let (client, gateway, trip) = (ClientId(self.number()), stream.gateway, network.trip());
-        let is_sampled = self.are_answers_sampled;
-        let Request { script, clients, .. } = self.request(stream.request);
-        let has_new_id = script.made_up_id.is_some() && clients.is_empty();
+        let Request { script, clients, naming, .. } = self.request(stream.request);
         clients.push((gateway, client));
-        let chat = Chat { has_new_id, ..script.chat(prompt, stream.last_event, is_sampled) };
+        let naming = *naming.lock();
+        let chat = script.chat(naming.id(), prompt, stream.last_event);
+        let chat = Chat { has_new_id: naming.known.is_none(), ..chat };
+        let unanswered = chat.has_new_id.then(|| Box::new(chat.clone()));
         let fits = chat.prompt.tokens().len() + chat.max_tokens as usize <= self.context.tokens();
         if fits && network.now() >= self.desk(gateway).cut_until {
             network.post(gateway, trip, Input::Open(client, chat));
         }
-        let stream = Stream { reaches_at: network.now() + trip, ..stream };
+        let stream = Stream { reaches_at: network.now() + trip, unanswered, ..stream };
         self.desk(gateway).streams.insert(client, stream);
-        if self.desk(gateway).maker.is_none() {
+        if self.desk(gateway).lease.is_none() {
             self.end(gateway, client, Outcome::Broken, network);
         } else if !fits {
             self.end(gateway, client, Outcome::Error(ErrorCode::Other), network);
@@ -105,12 +117,18 @@ impl Clients {
 
     /// Resumes the stream after a pause, or is done with it.
     fn ended(&mut self, client: ClientId, stream: Stream, outcome: Outcome, network: &mut Network) {
-        let now = network.now();
+        let (now, own) = (network.now(), self.request(stream.request).script.id());
+        stream.naming.lock().known.get_or_insert(own);
         if matches!(outcome, Outcome::Closed | Outcome::Malformed) {
             let delay = stream.reaches_at.saturating_sub(now) + network.trip();
             network.post(stream.gateway, delay, Input::Close(client));
         }
-        let mut up_to = |limit| (stream.reconnects < RECONNECTS_MAX).then(|| network.up_to(limit));
+        let is_persistent = self.keeps_samples && stream.last_event.is_some();
+        let mut up_to = |limit| match stream.reconnects / RECONNECTS_MAX {
+            0 => Some(network.up_to(limit)),
+            1 if is_persistent => Some(LATE_RECONNECT_PAUSE),
+            _ => None,
+        };
         let pause = match outcome {
             Outcome::Closed => up_to(Duration::ZERO),
             Outcome::Broken => up_to(RECONNECT_PAUSE_MAX),

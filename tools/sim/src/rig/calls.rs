@@ -7,7 +7,7 @@ use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_protocol::table::StreamId;
 use baton_protocol::{
     AttemptId, BlockHash, BodyDigest, Destination, NodeId, Prefill, Priority, RequestKey, Reserve,
-    Sampling, SealedLog, Tenant, TokenId,
+    Sampling, Tenant, TokenId,
 };
 use baton_transport::verbs::Epoch;
 
@@ -25,12 +25,9 @@ pub fn reservation(
         key: RequestKey(u128::from(attempt).to_le_bytes()),
         body: BodyDigest([0; 16]),
         stream: StreamId(attempt),
-        reopens: None,
-        hands_logs_over: Some(true),
         standing: None,
         class: None,
         weight: None,
-        earlier: SealedLog::default(),
         source: NodeId(1),
         is_own_source: None,
         tokens: tokens as u32,

@@ -26,15 +26,16 @@ pub fn chat(name: &str, pages: usize) -> Chat {
         wants_transcript: false,
         text_weights: None,
         has_new_id: false,
-        made_up: None,
+        unlogged: None,
         waited: Duration::ZERO,
         resume_after: None,
         timeout: None,
+        bill: None,
     }
 }
 
-pub fn id_of(&Chat { tenant, key, made_up, .. }: &Chat) -> Id {
-    Id { tenant, key, made_up }
+pub fn id_of(&Chat { tenant, key, unlogged, .. }: &Chat) -> Id {
+    Id { tenant, key, unlogged }
 }
 
 /// What one client has been told so far.
@@ -57,7 +58,7 @@ impl Answer {
         let cuts_short = self.is_unread && self.succeeded() && matches!(update, Update::Failed(_));
         assert!(self.ending.is_none() || cuts_short, "{update:?} came after the end");
         match update {
-            Update::CatchingUp | Update::Paused => {}
+            Update::Paused => {}
             Update::Skipped(_) | Update::Logprobs(_) => unreachable!("it wants no transcript"),
             Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
             Update::Tokens(words) => {

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_gateway::{self as gateway, Chat, ClientId, LinkId, PeerLink};
+use baton_gateway::{self as gateway, Chat, ClientId, LinkId};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
-use baton_protocol::{CallerId, Role, peer};
+use baton_protocol::{CallerId, Role};
 use baton_transport::send;
 use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
@@ -37,8 +37,6 @@ pub struct Rig {
     held: Vec<Lane>,
     /// The gateway's links, by the names that their far ends have for them.
     links: BTreeMap<CallerId, (Role, LinkId)>,
-    /// What it has asked of the other gateway, which says only what the test says for it.
-    pub peer_calls: Vec<(PeerLink, peer::Call)>,
     /// By the numbers that the NIC knows them by.
     outlets: Vec<Outlet>,
     broken_outlets: Vec<Outlet>,
@@ -67,7 +65,6 @@ impl Rig {
             fence,
             held: Vec::new(),
             links: BTreeMap::new(),
-            peer_calls: Vec::new(),
             outlets: Vec::new(),
             broken_outlets: Vec::new(),
             serial: 0,
@@ -363,15 +360,7 @@ impl Rig {
             gateway::Action::Call(link, call) => {
                 ends_of(link).map(|(role, caller)| Message::Call(role, caller, call))
             }
-            gateway::Action::DialPeer(link, _) => {
-                self.gateway.handle_peer_up(link);
-                None
-            }
-            gateway::Action::CallPeer(link, call) => {
-                self.peer_calls.push((link, call));
-                None
-            }
-            gateway::Action::HangUpOnPeer(_)
+            gateway::Action::Bill(_)
             | gateway::Action::Table(_)
             | gateway::Action::CancelDone(..)
             | gateway::Action::LookupDone(..) => None,

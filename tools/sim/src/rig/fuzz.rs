@@ -4,9 +4,9 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use baton_gateway::EventId;
-use baton_model::{ContextLength, FakeTokenizer};
+use baton_model::{ContextLength, FakeTokenizer, Reference};
 use baton_openai::{ApiKeys, DIALECTS, Model};
-use baton_protocol::{AttemptId, Call, Finish, Reply, Role, TokenId, peer, table};
+use baton_protocol::{Call, Reply, Role, table};
 use baton_runtime::{Frame, decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
 use baton_transport::{FaultKind, FenceKind, wire::Packet};
@@ -42,8 +42,6 @@ pub fn text(bytes: &[u8]) {
 pub fn frames(bytes: &[u8]) {
     round_trip::<Call>(bytes);
     round_trip::<Reply>(bytes);
-    round_trip::<peer::Call>(bytes);
-    round_trip::<peer::Reply>(bytes);
     round_trip::<table::Call>(bytes);
     round_trip::<table::Reply>(bytes);
     round_trip::<Command>(bytes);
@@ -115,14 +113,6 @@ enum Step {
 enum Lie {
     Call(Role, Call),
     Reply(Role, Reply),
-    /// Another gateway asks for the log of a version that this one may have.
-    Detach {
-        name: u8,
-        count: u8,
-        serial: u8,
-    },
-    /// Another gateway answers the last call with this log.
-    Detached(Option<(Vec<TokenId>, Option<Finish>)>),
     /// An earlier call, reply or packet, once more. A packet gets one byte changed.
     Again {
         back: u8,
@@ -153,7 +143,9 @@ pub fn nodes(bytes: &[u8]) {
     let Some((first, mut script)) = bytes.split_first() else { return };
     let fence = if first & 1 == 0 { FenceKind::Revoke } else { FenceKind::Drain };
     let mut rig = Rig::new(fence, 4);
-    rig.gateway.give_to_peer(&chat("0", 1), "lost");
+    let begun = chat("0", 1);
+    let first = Reference::new(&begun.prompt.tokens().to_vec(), 1, true).map(|(word, _)| word.id());
+    rig.gateway.give_to_peer(&begun, "lost", (&Vec::from_iter(first), None));
     let (mut steps, mut is_honest) = (0, true);
     while steps < STEPS_MAX && !script.is_empty() {
         let Ok((step, rest)) = postcard::take_from_bytes::<Step>(script) else {
@@ -208,43 +200,6 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
     let message = match lie {
         Lie::Call(role, call) => Message::Call(role, rig.caller(role)?, call),
         Lie::Reply(role, reply) => Message::Reply(role, rig.caller(role)?, reply),
-        // No fuzzer would guess the keys and the numbers of these.
-        Lie::Detach { name, count, serial } => {
-            let (key, lease) = (chat(&(name % 4).to_string(), 1).key, table::LeaseId::new(1));
-            let version = table::Version { count: count.into(), lease, serial: serial.into() };
-            rig.gateway.handle_peer_call(
-                rig.now,
-                peer::Call::Detach(peer::Detach {
-                    id: AttemptId(0),
-                    key,
-                    version,
-                    only_asks: None,
-                    lease: None,
-                }),
-            );
-            return Some(());
-        }
-        Lie::Detached(log) => {
-            let &(link, peer::Call::Detach(peer::Detach { id, .. })) = rig.peer_calls.last()?
-            else {
-                return None;
-            };
-            let log =
-                log.map(|(tokens, finish)| peer::Log { tokens, finish, ..peer::Log::default() });
-            rig.gateway.handle_peer_reply(
-                rig.now,
-                link,
-                peer::Reply::Detached {
-                    id,
-                    log,
-                    is_delivering: None,
-                    is_put_off: None,
-                    came_at: None,
-                    age: None,
-                },
-            );
-            return Some(());
-        }
         Lie::Again { back, offset, change } => {
             match rig.history.iter().nth_back(back.into())?.clone() {
                 Message::Call(role, _, call) => Message::Call(role, rig.caller(role)?, call),

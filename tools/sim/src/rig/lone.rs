@@ -4,10 +4,10 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use baton_gateway::{Action, Chat, ClientId, Gateway, Update};
-use baton_ids::Stream;
+use baton_ids::Opening;
 use baton_ids::testing::Group;
-use baton_protocol::table::{Id, LeaseId, StreamId};
-use baton_protocol::{CallerId, Role};
+use baton_protocol::table::{Beginning, Hint, Id, LeaseId, StreamId};
+use baton_protocol::{CallerId, Finish, Role, TokenId};
 
 use super::id_of;
 use crate::nodes::{gateway_with, member, table_client};
@@ -32,11 +32,11 @@ impl Default for Lone {
     /// It has its lease.
     fn default() -> Self {
         let [me, other] = ["gateway", "peer"].map(|name| member(name, Role::Gateway));
-        let (client, now) = (table_client(&me, LeaseId::new(1), 1), Duration::ZERO);
+        let (client, now) = (table_client(&me, LeaseId::new(1), 1, 1), Duration::ZERO);
         let mut lone = Self {
             gateway: gateway_with(me, client),
             table: Group::confirmed(now),
-            other: table_client(&other, LeaseId::new(2), 1),
+            other: table_client(&other, LeaseId::new(2), 1, 1),
             is_cut_off: false,
             now,
             actions: Vec::new(),
@@ -55,23 +55,41 @@ impl Lone {
 
     /// The other gateway holds that ID, with that body if the table lets it.
     pub fn open_at_peer(&mut self, chat: &Chat) {
-        self.other.open(self.now, id_of(chat), Some(chat.body), false).expect("it has a lease");
+        let opening = Opening { body: Some(chat.body), ..Opening::default() };
+        self.other.open(self.now, id_of(chat), opening).expect("it has a lease");
         self.exchange(self.now);
     }
 
-    /// The other gateway has begun that answer, on the decode node of that name, and its client has gone.
-    pub fn give_to_peer(&mut self, chat: &Chat, decode: &str) {
-        let (decode, decode_address) = (member(decode, Role::Decode).id(), decode.into());
-        let stream = Stream {
-            id: StreamId(0),
-            decode,
-            decode_address,
+    /// The other gateway has committed that much of the answer, from the decode node of that name, and its
+    /// client has gone.
+    pub fn give_to_peer(
+        &mut self,
+        chat: &Chat,
+        decode: &str,
+        (tokens, finish): (&[TokenId], Option<Finish>),
+    ) {
+        let (name, class) = (StreamId(0), chat.terms.class);
+        let beginning = Beginning {
+            name,
             cached_tokens: 0,
-            began_on: None,
-            class: None,
+            class,
+            origin: None,
+            rendered_at: None,
+            bill: None,
+        };
+        let hint = Hint {
+            stream: name,
+            decode: member(decode, Role::Decode).id(),
+            address: decode.into(),
         };
         self.open_at_peer(chat);
-        self.other.swap(self.now, chat.key, None, stream, Default::default()).expect("it is open");
+        let run = self.other.begin_run(chat.key, 0, 0).expect("it is open");
+        self.other.set_beginning(run, beginning);
+        self.other.set_hint(run, hint);
+        self.other.append(run, tokens, &[], finish, 0);
+        while self.table.table().summary(chat.key).is_none_or(|it| it.beginning.is_none()) {
+            self.exchange(self.other.wake_at().expect("it has an append to send"));
+        }
         self.other.close(self.now, chat.key);
         self.exchange(self.now);
     }

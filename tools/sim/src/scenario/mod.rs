@@ -4,6 +4,7 @@
 //! once every time, the mild ones would hide behind the harsh.
 
 mod classes;
+mod disks;
 mod gateways;
 mod host_tier;
 mod models;
@@ -22,6 +23,8 @@ use baton_transport::{FaultKind, FenceKind};
 use baton_worker::Sabotage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+#[cfg(test)]
+pub(crate) use self::disks::SMALL_DISK_BYTES;
 use crate::clients::Script;
 use crate::conditions::{Conditions, Scale, Speed};
 use crate::faults::{Fault, Harm};
@@ -89,7 +92,7 @@ pub const GATEWAY_SEEDS_FROM: u64 = 6 * BIT_FLIP_SEEDS_FROM;
 /// From this seed on, the troubles are mostly the ID [`table`]'s.
 pub const TABLE_SEEDS_FROM: u64 = 10 * BIT_FLIP_SEEDS_FROM;
 
-/// From this seed on the engine samples, in every other two thousand million.
+/// From this seed on the workers are vLLM's, in every other two thousand million.
 pub const SAMPLING_SEEDS_FROM: u64 = 12 * BIT_FLIP_SEEDS_FROM;
 
 /// From this seed on, workers have a [`host_tier`].
@@ -106,6 +109,9 @@ pub const CLASS_SEEDS: Range<u64> = 1000 * BIT_FLIP_SEEDS_FROM..2000 * BIT_FLIP_
 
 /// These [`reuse`] their IDs after a minute.
 pub const REUSE_SEEDS: Range<u64> = 3000 * BIT_FLIP_SEEDS_FROM..3001 * BIT_FLIP_SEEDS_FROM;
+
+/// In these the replicas' [`disks`] fail, and whole fleets lose power or their network.
+pub const DISK_SEEDS: Range<u64> = 4000 * BIT_FLIP_SEEDS_FROM..4001 * BIT_FLIP_SEEDS_FROM;
 
 /// A world, what its clients do, and what goes wrong in it.
 #[derive(Clone)]
@@ -127,6 +133,9 @@ impl Scenario {
         }
         if REUSE_SEEDS.contains(&seed) {
             return dice.scenario_with_reused_ids(seed);
+        }
+        if DISK_SEEDS.contains(&seed) {
+            return dice.scenario_with_disks(seed);
         }
         let is_noisy = (seed / BIT_FLIP_SEEDS_FROM) % 2 == 1;
         if seed >= ZONE_SEEDS_FROM {
@@ -237,7 +246,7 @@ impl Dice {
             layout: "128".parse().expect("the smallest page"),
             profile: if self.one_in(5) { Profile::Instant } else { Profile::Quillmark },
             is_elastic: false,
-            engine: Engine::Fake,
+            engine: Engine::SampledFake,
             table: TableSetup::default(),
             fence: self.pick([FenceKind::Revoke, FenceKind::Drain]),
             sabotage: Sabotage::default(),

@@ -17,6 +17,9 @@ use crate::setup::{Engine, Setup, TableSetup};
 /// To outlast a longer one would take too long to simulate.
 const LEASE_LAPSING_MAX: Duration = Duration::from_secs(30);
 
+/// A replica that is away for a second then needs a snapshot.
+pub(super) const SHORT_LOG_BYTES: u64 = 4096;
+
 #[derive(Clone, Copy)]
 enum Trouble {
     /// One replica is killed, lost, frozen, or has bad links.
@@ -35,7 +38,7 @@ enum Trouble {
     GatewayAway,
     /// A gateway is frozen or cut off for about as long as its lease.
     Lapse,
-    /// A gateway and a decode node go together, so that both logs of an answer may be lost.
+    /// A gateway and a decode node go together, so that only the table has their answers.
     GatewayAndDecode,
 }
 
@@ -58,9 +61,13 @@ impl Dice {
         let lease = Duration::from_secs(self.pick([10, 10, 10, 30, 600]));
         let setup = Setup {
             gateways: self.pick([1, 2, 2, 3, 3, 4]),
-            engine: if is_sampling { Engine::Sampling } else { Engine::Fake },
+            engine: if is_sampling { Engine::Vllm } else { Engine::SampledFake },
             is_elastic: setup.is_elastic && !is_sampling,
-            table: TableSetup { lease, is_attended: !self.one_in(3), ..setup.table },
+            table: TableSetup {
+                lease,
+                log_bytes: self.one_in(3).then_some(SHORT_LOG_BYTES),
+                ..setup.table
+            },
             ..setup
         };
         let span = milliseconds(self.pick([500, 2000, 5000, 15_000, 30_000]));
@@ -155,7 +162,7 @@ impl Dice {
     fn loss_of_a_majority(&mut self, during: Range<Duration>, setup: &Setup) -> Vec<Fault> {
         let (replicas, are_killed) = (setup.table.replicas, self.one_in(2));
         let count = self.0.random_range(replicas / 2 + 1..=replicas);
-        let victims = setup.replicas().choose_multiple(&mut self.0, count);
+        let victims = setup.replicas_of(0).choose_multiple(&mut self.0, count);
         let fault = |replica| {
             let start = during.start + self.short_time(200);
             let end = start + self.time(during.end - during.start);
@@ -167,8 +174,8 @@ impl Dice {
     }
 
     /// Only the leader is left with the last entries.
-    fn amnesia(&mut self, start: Duration, setup: &Setup) -> Vec<Fault> {
-        let replicas = Vec::from_iter(setup.replicas());
+    pub(super) fn amnesia(&mut self, start: Duration, setup: &Setup) -> Vec<Fault> {
+        let replicas = Vec::from_iter(setup.replicas_of(0));
         let (ahead, behind) = replicas.split_at(replicas.len() / 2 + 1);
         let restart_at = start + milliseconds(100) + self.short_time(200);
         let back_at = restart_at + self.short_time(200);

@@ -16,7 +16,7 @@ impl Dice {
             zones: 3,
             prefill: self.pick([1, 2, 3, 3]),
             decode: self.pick([2, 3, 3, 6]),
-            engine: if is_sampling { Engine::Sampling } else { Engine::Fake },
+            engine: if is_sampling { Engine::Vllm } else { Engine::SampledFake },
             is_elastic: setup.is_elastic && !is_sampling,
             ..setup
         };

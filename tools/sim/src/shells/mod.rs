@@ -4,7 +4,7 @@
 mod callers;
 mod gateway;
 #[cfg(test)]
-mod mistakes;
+pub(crate) mod mistakes;
 mod nic;
 mod replica;
 mod replica_links;
@@ -93,7 +93,8 @@ impl Shell {
             Self::Gateway(shell) => Hits {
                 streams_moved: shell.gateway.counters().streams_moved,
                 migrations_called_off: shell.gateway.counters().migrations_called_off,
-                backups_taken: shell.gateway.counters().backups_taken,
+                runs_lost: shell.gateway.counters().runs_lost,
+                requests_unlogged: shell.gateway.counters().requests_unlogged,
                 role_changes: shell.gateway.counters().role_changes,
                 ..Hits::default()
             },

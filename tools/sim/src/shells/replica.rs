@@ -1,8 +1,9 @@
-//! A replica of the ID table. It dials the others, and they, the gateways and the operator call it.
+//! A replica of the ID table, with its disk. It dials the others, and they, the gateways and the operator call it.
 
 use std::time::Duration;
 
-use baton_ids::replica::{Action, Found, Replica, Settings};
+use baton_ids::disk::MemoryDisk;
+use baton_ids::replica::{Action, Replica};
 use baton_protocol::CallerId;
 use baton_protocol::table::{Leader, Standing, Status};
 use rand::Rng;
@@ -22,7 +23,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 const OPERATOR: CallerId = CallerId(u64::MAX);
 
 pub(crate) struct ReplicaShell {
-    replica: Replica,
+    pub(crate) replica: Replica,
+    pub(crate) disk: MemoryDisk,
+    /// A write has failed, which ends the process.
+    pub(crate) has_failed: bool,
     peers: ReplicaLinks,
     /// When each peer last answered, while the link to it is up.
     heard_at: Vec<Option<Duration>>,
@@ -32,16 +36,24 @@ pub(crate) struct ReplicaShell {
 }
 
 impl ReplicaShell {
-    pub(crate) fn new(me: ProcessId, setup: &Setup, network: &mut Network) -> Self {
-        let ordinal = setup.replicas().position(|it| it == me).expect("it is a replica");
-        let replicas = setup.table.replicas;
-        let settings = Settings { lease: setup.table.lease, ..Settings::new(ordinal, replicas) };
-        let replica = Replica::new(settings, network.random.random());
+    pub(crate) fn new(
+        me: ProcessId,
+        mut disk: MemoryDisk,
+        setup: &Setup,
+        network: &mut Network,
+    ) -> Self {
+        let (place, replicas) =
+            (setup.ordinal_of(me).expect("it is a replica"), setup.table.replicas);
+        let (ordinal, settings) = (place % replicas, setup.table.settings(place));
+        let group = place - ordinal..place - ordinal + replicas;
+        let replica = disk.start(settings, network.random.random()).expect("the disk is its own");
         #[cfg(test)]
         let replica = super::mistakes::in_replica(replica, setup.table.mistake);
         Self {
             replica,
-            peers: ReplicaLinks::new(me, replicas, Some(ordinal), REDIAL_PAUSE),
+            disk,
+            has_failed: false,
+            peers: ReplicaLinks::new(me, group, Some(ordinal), REDIAL_PAUSE),
             heard_at: vec![None; replicas],
             greeted: Vec::new(),
             logged: None,
@@ -61,6 +73,8 @@ impl ReplicaShell {
         }
         match input {
             Input::FromOperator(call) => self.replica.handle_call(OPERATOR, call),
+            Input::Found(table) => self.replica.found(table),
+            Input::Trust(trust) => self.replica.trust(trust),
             Input::Frame(socket, Frame::ToTable(call)) => {
                 self.replica.handle_call(caller(socket), call)
             }
@@ -80,12 +94,16 @@ impl ReplicaShell {
             if heard_at.take_if(|at| now > *at + SILENCE_MAX).is_some() {
                 self.peers.hang_up(peer, network);
             }
-            self.replica.handle_found(peer, heard_at.map_or(Found::Nobody, |_| Found::Replica));
         }
         self.peers.settle(network);
         self.greeted.drain(..).for_each(|socket| network.send(socket, Frame::Acknowledged(0)));
+        self.has_failed = self.disk.poll(now, &mut self.replica).is_err();
+        if self.has_failed {
+            return None;
+        }
         for action in self.replica.poll_actions(now) {
             match action {
+                Action::Write(write) => self.disk.submit(now, write),
                 Action::Send(peer, message) => {
                     self.peers.send(peer, Frame::ToReplica(Box::new(message)), network);
                 }
@@ -95,15 +113,14 @@ impl ReplicaShell {
                 }
             }
         }
-        Some(self.replica.wake_at())
+        self.disk.wake_at().into_iter().chain([self.replica.wake_at()]).min()
     }
 
     /// None unless it leads.
     pub(crate) fn lead(&self) -> Option<Lead> {
-        let Standing { table, term, .. } =
-            self.replica.standing().filter(|it| it.leader == Leader::Me)?;
+        let Standing { term, .. } = self.replica.standing().filter(|it| it.leader == Leader::Me)?;
         let (last, committed) = self.replica.log_ends()?;
-        Some(Lead { table, term, last, committed })
+        Some(Lead { term, last, committed })
     }
 
     /// Its place in its table, if that has changed since the last call.
@@ -118,10 +135,6 @@ impl ReplicaShell {
 
     pub(crate) fn is_ready(&self) -> bool {
         self.replica.readiness().is_ok()
-    }
-
-    pub(crate) fn is_stuck(&self) -> bool {
-        self.replica.loss().is_some()
     }
 }
 

@@ -1,5 +1,6 @@
 //! A link to each replica of the ID table, which is dialled again whenever it ends.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::events::{Frame, Input};
@@ -12,6 +13,8 @@ pub(crate) fn replica_address(ordinal: usize) -> String {
 
 pub(super) struct ReplicaLinks {
     me: ProcessId,
+    /// The place in the whole list of the replica that it calls number zero.
+    first: usize,
     /// By ordinal.
     links: Vec<Link>,
     redial_pause: Duration,
@@ -38,12 +41,17 @@ impl ReplicaLinks {
     /// A replica has none to `itself`.
     pub(super) fn new(
         me: ProcessId,
-        replicas: usize,
+        replicas: Range<usize>,
         itself: Option<usize>,
         redial_pause: Duration,
     ) -> Self {
         let link = |ordinal| if Some(ordinal) == itself { Link::Pausing } else { Link::Due };
-        Self { me, links: (0..replicas).map(link).collect(), redial_pause }
+        Self {
+            me,
+            first: replicas.start,
+            links: (0..replicas.len()).map(link).collect(),
+            redial_pause,
+        }
     }
 
     pub(super) fn concern(&self, input: &Input) -> bool {
@@ -93,7 +101,9 @@ impl ReplicaLinks {
         for (ordinal, link) in self.links.iter_mut().enumerate() {
             match link {
                 Link::Due => {
-                    *link = Link::Dialling(network.dial(self.me, &replica_address(ordinal)))
+                    *link = Link::Dialling(
+                        network.dial(self.me, &replica_address(self.first + ordinal)),
+                    )
                 }
                 Link::Ended => {
                     *link = Link::Pausing;

@@ -1,8 +1,8 @@
-//! An answer that has begun keeps its priority, its log and its backup, whatever it waits for.
+//! An answer that has begun keeps its priority and its log, whatever it waits for.
 
 use std::time::Duration;
 
-use baton_lab::record::{Fate, Outcome, Record};
+use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
 use baton_lab::traffic::Class;
 
 use super::{Ask, ENDLESS, HOG, MODEST, PREFILL, ask, every, fleet, pause_of};
@@ -38,14 +38,19 @@ fn assert_resumes_at_the_first_try(record: &Record) -> Duration {
 }
 
 #[test]
-fn streams_go_on_with_no_table_though_their_decode_pauses_or_fills() {
+fn streams_wait_30_seconds_for_the_table_though_their_decode_pauses_or_fills() {
     for (pages, pause_ms) in [(4000, 1000), (4000, 8000), (100, 1)] {
         let mut scenario = fleet(pages).sending(MODEST, ask(600, 500), [500, 700]);
         scenario.setup.decode = if pages == 100 { 1 } else { 2 };
         let decodes = Vec::from_iter((0..scenario.setup.decode).map(|it| scenario.decode(it)));
         let pause = |it: Scenario, (at, decode)| it.with(at..at + pause_ms, Harm::Freeze(decode));
         let scenario = [3000, 4000 + pause_ms].into_iter().zip(decodes).fold(scenario, pause);
-        for record in scenario.losing_every_replica(1500..NEVER).until(50_000).0 {
+        for record in scenario.clone().losing_every_replica(1500..NEVER).until(50_000).0 {
+            let first = &record.connections[0];
+            assert_eq!(first.outcome, Outcome::Error(ErrorCode::Unavailable));
+            assert!(first.ended >= Duration::from_millis(31_400), "{pages}, {pause_ms}: {first:?}");
+        }
+        for record in scenario.losing_every_replica(1500..30_000).until(80_000).0 {
             let outcome = record.connections[0].outcome;
             assert!(matches!(outcome, Outcome::Finished(_)), "{pages}, {pause_ms}: {outcome:?}");
         }
@@ -81,7 +86,7 @@ fn a_stream_that_has_been_paused_for_minutes_outlives_its_gateway() {
 }
 
 #[test]
-fn a_resume_waits_for_as_long_as_its_answer_is_being_generated_again() {
+fn a_long_answer_that_has_lost_its_gateway_and_its_decode_is_resumed_at_the_first_try() {
     let scenario = at_two_gateways(1000, ask(50, 2000));
     let decode = scenario.decode(0);
     let scenario = scenario.with(30_000..30_100, Harm::Kill(decode));
@@ -165,20 +170,19 @@ fn duplicates_take_no_room_from_a_modest_tenant() {
     assert_eq!(records.served(MODEST, 0), 100);
 }
 
+#[test]
+fn a_resume_that_has_lost_its_gateway_and_its_decode_has_a_token_within_five_seconds() {
+    let scenario = at_two_gateways(1000, ask(50, 2000));
+    let decode = scenario.decode(0);
+    let scenario = scenario.with(30_000..30_100, Harm::Kill(decode));
+    let records = scenario.with(30_000..NEVER, Harm::Kill(FIRST)).until(90_000);
+    let resume = records.0[0].connections.last().unwrap();
+    let wait = resume.first_token.unwrap() - resume.sent;
+    assert!(wait <= Duration::from_secs(5), "its token was late");
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "its token was late")]
-    fn a_resume_that_is_generated_again_has_a_token_within_five_seconds() {
-        let scenario = at_two_gateways(1000, ask(50, 2000));
-        let decode = scenario.decode(0);
-        let scenario = scenario.with(30_000..30_100, Harm::Kill(decode));
-        let records = scenario.with(30_000..NEVER, Harm::Kill(FIRST)).until(90_000);
-        let resume = records.0[0].connections.last().unwrap();
-        let wait = resume.first_token.unwrap() - resume.sent;
-        assert!(wait <= Duration::from_secs(5), "its token was late");
-    }
 
     #[test]
     #[should_panic(expected = "Error(Unavailable)")]

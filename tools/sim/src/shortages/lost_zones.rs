@@ -63,7 +63,7 @@ fn a_stream_that_loses_its_gateway_or_its_decode_or_both_soon_goes_on() {
 
 fn sampled_answers() -> Scenario {
     let mut scenario = long_answers();
-    (scenario.setup.engine, scenario.setup.is_elastic) = (Engine::Sampling, false);
+    (scenario.setup.engine, scenario.setup.is_elastic) = (Engine::Vllm, false);
     scenario
 }
 

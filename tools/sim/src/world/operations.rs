@@ -9,13 +9,16 @@ use baton_protocol::Role;
 use super::World;
 use super::processes::{Place, Running, Stage};
 use crate::events::{Event, Input};
-use crate::faults::{Fault, Harm, NicFault, Operation, THAW_SPREAD};
+use crate::faults::{DiskLoss, Fault, Harm, NicFault, Operation, THAW_SPREAD};
 use crate::ids::ProcessId;
 use crate::network::{Cut, Lag, Noise};
 use crate::shells::Shell;
 
 impl World {
     pub(crate) fn plan(&mut self, fault: Fault) {
+        if let &Harm::LoseDisk(_, DiskLoss::Old { copied_at }) = fault.harm.unaimed() {
+            self.network.agenda.at(copied_at, Operation::CopyDisks);
+        }
         self.network.agenda.at(fault.during.start, Operation::Begin(fault));
     }
 
@@ -25,7 +28,14 @@ impl World {
         }
         match operation {
             Operation::Begin(Fault { during, harm }) => {
-                let fault = Fault { during, harm: self.aim(harm) };
+                let harm = match self.aim(harm) {
+                    // No promise holds once a majority of the disks is lost.
+                    Harm::LoseDisk(replica, _) if !self.can_spare_disk(replica) => {
+                        Harm::Kill(replica)
+                    }
+                    harm => harm,
+                };
+                let fault = Fault { during, harm };
                 self.history.faults.push(fault.clone());
                 self.begin(fault);
             }
@@ -58,6 +68,8 @@ impl World {
             Operation::List(nodes) => self.set_listed(&nodes, true),
             Operation::EditList => self.edit_list(),
             Operation::Attend => self.attend(),
+            Operation::CopyDisks => self.copy_disks(),
+            Operation::AdjustDisk(replica) => self.adjust_disk(replica),
             Operation::Revive(life) if life == self.network.life(life.process) => {
                 self.restart(life.process);
             }
@@ -75,11 +87,12 @@ impl World {
 
     fn aim(&self, harm: Harm) -> Harm {
         let Harm::AtLeader(harm) = harm else { return harm };
-        let replicas = Vec::from_iter(self.setup.replicas());
-        let ordinal = |process| replicas.iter().position(|&it| it == process);
-        let leader = self.history.leaders.last().and_then(|&(it, _)| ordinal(it)).unwrap_or(0);
-        let aimed = harm
-            .renumbered(|it| ordinal(it).map_or(it, |it| replicas[(it + leader) % replicas.len()]));
+        let aimed = harm.renumbered(|process| {
+            let Some(shard) = self.setup.shard_of(process) else { return process };
+            let replicas = Vec::from_iter(self.setup.replicas_of(shard));
+            let leader = self.history.shards[shard].leaders.last().map_or(replicas[0], |it| it.0);
+            replicas[(process.0 + leader.0 - 2 * replicas[0].0) % replicas.len()]
+        });
         if self.logs {
             self.log(format!("*** which is {aimed:?}"));
         }
@@ -112,6 +125,17 @@ impl World {
                 let harm = Harm::Partition { from: [node].into(), to, both_ways: true };
                 self.begin(Fault { during: during.clone(), harm });
                 self.begin(Fault { during, harm: Harm::Kill(node) });
+                if self.setup.is_replica(node) {
+                    self.disk(node).cut_power();
+                    self.past_hits.power_cuts += 1;
+                }
+            }
+            Harm::LoseDisk(replica, loss) => {
+                self.begin(Fault { during, harm: Harm::Kill(replica) });
+                self.lose_disk(replica, loss);
+            }
+            Harm::SlowDisk(replica, _) | Harm::HangDisk(replica) | Harm::FillDisk(replica) => {
+                self.afflict_disk(replica, until);
             }
             Harm::Replace(gateway) => {
                 self.kill(gateway);
@@ -127,9 +151,9 @@ impl World {
                 self.begin(Fault { during, harm: Harm::Abandon(gateway) });
                 self.network.agenda.at(until, Operation::Retire(gateway));
             }
-            Harm::Abandon(gateway) => {
-                self.kill(gateway);
-                self.let_go(gateway, until);
+            Harm::Abandon(node) => {
+                self.kill(node);
+                self.let_go(node, until);
             }
             Harm::AtLeader(_) => unreachable!("it has been aimed"),
             Harm::Partition { from, to, both_ways } => {

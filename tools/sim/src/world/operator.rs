@@ -1,109 +1,133 @@
-//! The operator, who confirms new tables and retires dead gateways, and says nothing that is false.
+//! The operator, who founds the table once, retires dead gateways, and trusts a shard's disks if it
+//! waits for replicas that will not return. The operator says nothing that is false.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use baton_protocol::table::{Call, Order, Proposal, Restrictions, Status};
+use baton_ids::replica::Trust;
+use baton_protocol::table::{Call, Order, Proposal, Restrictions, Status, TableId};
 use rand::Rng;
 
 use super::World;
-use super::processes::Running;
+use super::processes::{Place, Running};
 use crate::events::Input;
 use crate::faults::Operation;
-use crate::history::Tenure;
 use crate::ids::ProcessId;
-use crate::reach::{EXCHANGE, IDS_REFUSED_FOR};
-use crate::shells::Shell;
+use crate::shells::{ReplicaShell, Shell};
 
 /// How often the operator looks at the table.
 const INTERVAL: Duration = Duration::from_millis(100);
 
-/// For the first replicas to found a table.
+/// For so long a shard has had no leader before the operator trusts it, or trusts it again.
+const TRUST_AFTER: Duration = Duration::from_secs(3);
+
+/// For the replicas to elect their first leader.
 const FOUNDING_LIMIT: Duration = Duration::from_secs(10);
 
 impl World {
-    /// Starts the replicas and confirms their table, all before the time that the world calls zero.
+    /// Starts the replicas, and founds and confirms their table, all before the time that the world
+    /// calls zero.
     pub(super) fn found_the_table(&mut self) {
-        let is_attended = std::mem::replace(&mut self.setup.table.is_attended, true);
         self.setup.replicas().for_each(|replica| self.start(replica));
+        self.init();
         self.attend();
         let is_ready = |shell: &Shell| matches!(shell, Shell::Replica(it) if it.is_ready());
-        let took = self.wait(FOUNDING_LIMIT, |it| {
-            it.has_an_open_table() && it.shells().all(|(_, it)| is_ready(it))
-        });
-        assert!(took <= FOUNDING_LIMIT && self.history.tables.len() == 1, "no table was founded");
-        self.setup.table.is_attended = is_attended;
+        let mut took = self
+            .wait(FOUNDING_LIMIT, |it| it.has_leaders() && it.shells().all(|it| is_ready(it.1)));
+        if self.setup.table.is_confirmed {
+            self.confirm();
+            let is_open = |it: (_, Status)| it.1.restrictions == Restrictions::default();
+            took += self.wait(FOUNDING_LIMIT, |world| {
+                world.shards().all(|shard| world.leader(shard).is_some_and(is_open))
+            });
+        }
+        assert!(took <= FOUNDING_LIMIT, "no table was founded");
 
         let now = self.now();
         let running = self.processes.iter_mut().filter_map(|it| it.running.as_mut());
         running.for_each(|it| it.clock.rewind(now));
         self.network.rewind();
         self.history.rewind();
+        self.ledger.rewind();
     }
 
-    /// Whether a table has a leader, and no restriction.
-    pub(crate) fn has_an_open_table(&self) -> bool {
-        self.leader().is_some_and(|(_, it)| it.restrictions == Restrictions::default())
-    }
-
-    /// The replica that was elected last, if it still leads and is awake, with its table.
-    pub(crate) fn leader(&self) -> Option<(ProcessId, Status)> {
-        let &(leader, _) = self.history.leaders.iter().rfind(|(_, it)| it.end == Duration::MAX)?;
-        match &self.processes[leader.0].running {
-            Some(Running { shell: Shell::Replica(shell), frozen: None, .. }) => {
-                Some((leader, shell.status()?))
+    /// As `baton ids init --discard` does.
+    pub(crate) fn init(&mut self) {
+        for shard in self.shards() {
+            let table = TableId(self.network.random.random());
+            for replica in self.setup.replicas_of(shard) {
+                self.network.post(replica, Duration::ZERO, Input::Found(table));
             }
-            _ => None,
         }
+    }
+
+    /// As `baton ids confirm --none-lost` does.
+    pub(crate) fn confirm(&mut self) {
+        self.shards().for_each(|shard| self.order(shard, Order::Confirm { none_lost: true }));
+    }
+
+    pub(crate) fn has_leaders(&self) -> bool {
+        self.shards().all(|shard| self.leader(shard).is_some())
+    }
+
+    /// The shard's replica that was elected last, if it still leads and is awake, with its table.
+    pub(crate) fn leader(&self, shard: usize) -> Option<(ProcessId, Status)> {
+        let leaders = &self.history.shards[shard].leaders;
+        let &(leader, _) = leaders.iter().rfind(|(_, it)| it.end == Duration::MAX)?;
+        Some((leader, self.awake(leader)?.status()?))
     }
 
     pub(super) fn attend(&mut self) {
         self.network.agenda.after(INTERVAL, Operation::Attend);
-        let Some((leader, status)) = self.leader() else { return };
-        let is_retired = |lease| {
-            self.history.tenures.iter().any(|it| it.lease == lease && it.retired_at <= self.now())
-        };
-        let retired = status.leases.iter().filter(|it| is_retired(it.lease));
-        let retirements =
-            retired.map(|it| Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
-        let mut orders = Vec::from_iter(retirements);
-        orders.extend(self.confirmation(&status));
-        for order in orders {
-            let proposal = Proposal::Order(self.network.random.random(), order);
-            let call = Call::Propose(status.table, proposal);
-            self.network.post(leader, Duration::ZERO, Input::FromOperator(call));
+        for shard in self.shards() {
+            match self.leader(shard) {
+                Some((_, status)) => self.retire(shard, &status),
+                None => _ = self.trust(shard),
+            }
         }
     }
 
-    /// The most that is true, if it would lift a restriction.
-    fn confirmation(&mut self, status: &Status) -> Option<Order> {
-        let (now, tenures) = (self.now(), &self.history.tenures);
-        let is_accounted_for = |life: &Tenure| {
-            life.during.end <= now
-                || status.leases.iter().any(|it| it.lease == life.lease && it.has_restored)
-        };
-        let has_just_exited =
-            |it: &Tenure| it.during.end <= now && now < it.during.end + IDS_REFUSED_FOR;
-        let none_lost = !tenures.iter().any(has_just_exited);
-        let Restrictions { refuses_ids_for, confirms_no_cancel_for } = status.restrictions;
-        let would_help =
-            !confirms_no_cancel_for.is_zero() || (none_lost && !refuses_ids_for.is_zero());
-        if !(self.setup.table.is_attended && would_help && tenures.iter().all(is_accounted_for)) {
+    fn retire(&mut self, shard: usize, status: &Status) {
+        for it in &status.leases {
+            let mut lives = self.history.tenures.iter();
+            if lives.any(|life| life.lease == it.lease && life.retired_at <= self.now()) {
+                self.order(shard, Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
+            }
+        }
+    }
+
+    /// None unless some of the shard's replicas are gone for good, and all the others are awake.
+    fn trust(&mut self, shard: usize) -> Option<()> {
+        let (now, past) = (self.now(), &self.history.shards[shard]);
+        let led_until = past.leaders.iter().map(|(_, term)| term.end);
+        let waits_since = led_until.chain(past.trusted_at.last().copied()).max()?;
+        let replicas = self.setup.replicas_of(shard);
+        let left = Vec::from_iter(replicas.filter(|it| self.processes[it.0].place == Place::Held));
+        if left.len() == self.setup.table.replicas || now.saturating_sub(waits_since) < TRUST_AFTER
+        {
             return None;
         }
-        let founding = self.history.tables.iter_mut().find(|it| it.latest.table == status.table)?;
-        // An order is lost with a leader that has had no time to commit it.
-        let first_heard = |told_at: Duration| {
-            let has_led =
-                |it: &Range<Duration>| it.start <= told_at && told_at + EXCHANGE <= it.end;
-            let was_heard =
-                told_at <= now && self.history.leaders.iter().any(|(_, it)| has_led(it));
-            if was_heard { told_at } else { now }
-        };
-        founding.confirmed_at = first_heard(founding.confirmed_at);
-        if none_lost {
-            founding.none_lost_at = first_heard(founding.none_lost_at);
+        let surveys = left.iter().map(|&it| Some(self.awake(it)?.replica.survey()));
+        let trust = Trust::among(&surveys.collect::<Option<Vec<_>>>()?);
+        left.into_iter().for_each(|it| self.network.post(it, Duration::ZERO, Input::Trust(trust)));
+        self.history.shards[shard].trusted_at.push(now);
+        Some(())
+    }
+
+    fn order(&mut self, shard: usize, order: Order) {
+        let Some((leader, status)) = self.leader(shard) else { return };
+        let call =
+            Call::Propose(status.table, Proposal::Order(self.network.random.random(), order));
+        self.network.post(leader, Duration::ZERO, Input::FromOperator(call));
+    }
+
+    fn awake(&self, replica: ProcessId) -> Option<&ReplicaShell> {
+        match &self.processes[replica.0].running {
+            Some(Running { shell: Shell::Replica(shell), frozen: None, .. }) => Some(shell),
+            _ => None,
         }
-        Some(Order::Confirm { none_lost })
+    }
+
+    fn shards(&self) -> std::ops::Range<usize> {
+        0..self.setup.table.shards
     }
 }
