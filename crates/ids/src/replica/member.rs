@@ -23,6 +23,9 @@ const SPARE_ENTRIES: u64 = 256;
 /// A leader that has committed nothing for so long needs a follower to catch up, and gives a copy itself.
 const STALLED_AFTER: Duration = Duration::from_millis(200);
 
+/// Table time stands still once nothing has been committed for so long.
+const STILL_AFTER: Duration = Duration::from_millis(500);
+
 /// A replica that has seen no commit for so long, or has been behind with them, is not ready.
 const UNREADY_AFTER: Duration = Duration::from_secs(1);
 
@@ -81,6 +84,12 @@ impl Member {
 
     pub fn sync_time(&self) -> Duration {
         self.sync_time
+    }
+
+    /// Whether an entry with no proposal is worth writing. Those let table time pass, which it should not
+    /// do while the disks hang.
+    pub fn is_committing(&self) -> bool {
+        self.last_commit.1 < STILL_AFTER
     }
 
     pub fn is_disk_lagging(&self) -> bool {

@@ -403,7 +403,10 @@ impl Replica {
             return false;
         };
         let interval = member.sync_time() / ENTRIES_PER_SYNC_MAX;
+        // A leader with nothing in flight could never commit again.
+        let is_idle = member.consensus.committed() == member.consensus.last().index;
         while member.consensus.can_propose()
+            && (is_idle || member.is_committing() || self.service.has_proposals())
             && let Some(entry) = self.service.propose(now)
         {
             member.propose(entry);

@@ -82,15 +82,17 @@ fn a_leader_whose_disk_hangs_goes_on_committing_and_hands_over() {
 
 #[test]
 fn a_leader_outlasts_a_hang_of_every_disk_and_commits_nothing_meanwhile() {
-    let mut world = World::of(5);
+    let mut world = World::idle(Conditions::of(5), 0);
     let standings = |world: &World| Vec::from_iter(world.running().map(|it| it.standing()));
     world.run(200);
-    let before = standings(&world);
+    let table_time = |world: &World| world.replica(0).table().unwrap().time().time;
+    let (before, hung_at) = (standings(&world), table_time(&world));
     world.ordinals().for_each(|it| world.hang(it));
     assert!(!world.commits_within(10_000));
     assert_eq!(standings(&world), before);
     world.machines.iter_mut().for_each(|it| it.disk.hangs_until = ms(0));
     assert!(world.commits_within(100));
+    assert!(table_time(&world) < hung_at + ms(1_000), "time with no table counted");
 }
 
 #[test]
