@@ -21,6 +21,9 @@ const TABLE_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A follower leaves a writer this long to add a token, unless its model is slower.
 pub(super) const STALL_MIN: Duration = Duration::from_millis(250);
 
+/// It is left the time for a commit too, up to this.
+const COMMIT_TIME_MAX: Duration = Duration::from_secs(1);
+
 /// That time doubles with each lost run, so that duplicates of a slow stream stop taking it from each other.
 const DOUBLINGS_MAX: u8 = 5;
 
@@ -102,7 +105,7 @@ pub(super) enum Step {
 }
 
 impl<R: Copy + PartialEq> Commits<R> {
-    pub(super) fn new(is_logged: bool) -> Self {
+    pub(super) fn new(now: Duration, is_logged: bool) -> Self {
         let view = Box::new(View {
             length: 0,
             has_writer: false,
@@ -115,7 +118,7 @@ impl<R: Copy + PartialEq> Commits<R> {
             next_read_at: Duration::ZERO,
         });
         let role = if is_logged { Role::Opening } else { Role::Unlogged };
-        Self { role, length: 0, waiting_since: Duration::ZERO, view }
+        Self { role, length: 0, waiting_since: now, view }
     }
 
     /// So much of the log may be delivered.
@@ -195,7 +198,9 @@ impl<R: Copy + PartialEq> Commits<R> {
     pub(super) fn opened(&mut self, now: Duration, sight: Sight, idle: Duration, stall: Duration) {
         let view = &mut *self.view;
         (view.length, view.has_writer) = (sight.length as u32, sight.has_writer);
-        (view.idle, view.stall) = (idle, stall);
+        // The writer's commits are about as slow as this open was.
+        let commit_time = (now - self.waiting_since).min(COMMIT_TIME_MAX);
+        (view.idle, view.stall) = (idle, stall + commit_time);
         self.follow(now);
     }
 

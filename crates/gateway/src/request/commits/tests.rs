@@ -11,7 +11,7 @@ struct Request {
 impl Request {
     /// It has read all of a log of that length.
     fn opened(length: usize, has_writer: bool) -> Self {
-        let (mut commits, now) = (Commits::new(true), Duration::ZERO);
+        let (mut commits, now) = (Commits::new(Duration::ZERO, true), Duration::ZERO);
         commits.opened(now, Sight { length, has_writer }, Duration::ZERO, STALL_MIN);
         commits.read_up_to(now, length);
         Self { commits, now }
@@ -61,8 +61,15 @@ fn a_follower_begins_a_run_once_the_writer_has_gone_or_the_log_has_stopped_growi
 }
 
 #[test]
+fn a_follower_whose_open_was_slow_leaves_the_writer_as_long_for_its_commit() {
+    let (mut commits, now) = (Commits::new(Duration::ZERO, true), Duration::from_millis(600));
+    commits.opened(now, Sight { length: 0, has_writer: true }, Duration::ZERO, STALL_MIN);
+    assert_eq!(Request { commits, now }.wait(0, true, true), (Step::Begin, 860));
+}
+
+#[test]
 fn a_follower_begins_no_run_before_it_has_read_all_of_the_log() {
-    let (mut commits, now) = (Commits::<u32>::new(true), Duration::ZERO);
+    let (mut commits, now) = (Commits::<u32>::new(Duration::ZERO, true), Duration::ZERO);
     commits.opened(now, Sight { length: 5, has_writer: false }, TABLE_WAIT_MAX, STALL_MIN);
     for (length, step) in [(0, Step::Read), (4, Step::Read), (5, Step::Begin)] {
         commits.read_up_to(now, length);
@@ -134,7 +141,7 @@ fn a_log_with_no_room_pauses_for_as_long_as_that_takes_and_keeps_its_tail() {
 
 #[test]
 fn an_unlogged_answer_waits_for_nothing() {
-    let (mut commits, now) = (Commits::<u32>::new(false), 2 * TABLE_WAIT_MAX);
+    let (mut commits, now) = (Commits::<u32>::new(Duration::ZERO, false), 2 * TABLE_WAIT_MAX);
     assert_eq!((commits.append(now, 3), commits.step(now, false)), (None, Step::Wait));
     assert!(commits.is_writing() && commits.deliverable() >= 3);
 }
