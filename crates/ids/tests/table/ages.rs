@@ -4,7 +4,7 @@ use baton_ids::{CancelId, Error, Event, LookupId};
 use baton_protocol::table::{LeaseStatus, Order};
 
 use crate::fleet::{Fleet, State};
-use crate::{BODY, OTHER_BODY, id, ms, seconds};
+use crate::{BODY, OTHER_BODY, id, ms, seconds, with};
 
 impl Fleet {
     /// Cancels the ID, and answers at once.
@@ -36,7 +36,7 @@ impl Fleet {
         self.pass(seconds(seconds_left));
         assert_eq!(self.clone().open(1, id("a"), BODY), Err(Error::Cancelled));
         self.pass(ms(1200));
-        assert_eq!(self.open(1, id("a"), BODY), Ok(None));
+        assert_eq!(self.open(1, id("a"), BODY), Ok(0));
     }
 
     /// Gateway 0 has been paused for so long.
@@ -48,21 +48,6 @@ impl Fleet {
         fleet
     }
 
-    /// Gateway 0 has a confirmed cancel to restore to a new table, and gets into that state as it joins.
-    fn restoring(state: State) -> Self {
-        let mut fleet = Self::new(3);
-        fleet.cancel_a(0).unwrap();
-        fleet.gateways[0].state = State::Deaf;
-        fleet.lose_table();
-        // It hears of the table, and then of its lease there.
-        for _ in 0..2 {
-            fleet.pass(ms(300));
-            fleet.gateways[0].hear(fleet.now);
-        }
-        fleet.gateways[0].state = state;
-        fleet.order(Order::Confirm { none_lost: true });
-        fleet
-    }
 }
 
 #[test]
@@ -89,25 +74,6 @@ fn one_that_has_waited_for_less_has_the_rest_of_its_minute() {
 }
 
 #[test]
-fn a_cancel_that_is_restored_a_minute_late_ends_nothing() {
-    for state in [State::CutOff, State::Delayed] {
-        let mut fleet = Fleet::restoring(state);
-        fleet.pass(seconds(61));
-        fleet.assert_a_new_request_is_unharmed();
-    }
-}
-
-#[test]
-fn one_that_is_restored_sooner_has_the_rest_of_its_minute() {
-    for state in [State::CutOff, State::Delayed] {
-        let mut fleet = Fleet::restoring(state);
-        fleet.pass(ms(39_400));
-        fleet.gateways[0].state = State::Linked;
-        fleet.assert_barred_for(20);
-    }
-}
-
-#[test]
 fn a_replica_that_catches_up_ends_no_later_request() {
     let mut fleet = Fleet::new(3);
     fleet.serve(1, id("a"));
@@ -117,12 +83,22 @@ fn a_replica_that_catches_up_ends_no_later_request() {
     fleet.assert_a_new_request_is_unharmed();
 }
 
+#[test]
+fn a_cancel_ends_a_request_that_has_only_just_come_after_a_long_outage() {
+    let mut fleet = Fleet::new(3);
+    fleet.elect(None);
+    fleet.pass(seconds(40));
+    fleet.elect(Some(1));
+    fleet.serve(0, id("a"));
+    assert_eq!(fleet.cancel_a(1), Ok(()));
+}
+
 /// The table never had its open, so the ID is free though that gateway still has a hold.
 #[test]
 fn a_gateway_that_hears_of_a_cancel_late_does_not_make_it_anew() {
     let mut fleet = Fleet::new(3);
     let now = fleet.now;
-    fleet.client(0).open(now, id("a"), None, false).unwrap();
+    fleet.client(0).open(now, id("a"), with(None)).unwrap();
     fleet.gateways[0].state = State::Paused;
     fleet.elect(None);
     assert_eq!(fleet.cancel_a(1), Err(Error::TableSilent));
@@ -142,7 +118,7 @@ fn nor_does_one_that_has_yet_to_join_a_table() {
     fleet.pass(seconds(62));
     let now = fleet.now;
     fleet.gateways[0].state = State::Paused;
-    fleet.client(0).open(now, id("a"), None, false).unwrap();
+    fleet.client(0).open(now, id("a"), with(None)).unwrap();
     fleet.assert_a_new_request_is_unharmed();
 }
 
@@ -182,7 +158,7 @@ fn nor_is_it_passed_on_by_a_gateway_that_cannot_date_it() {
 }
 
 #[test]
-fn an_ids_minute_counts_from_its_end_however_long_its_close_was_on_its_way() {
+fn an_ids_minute_counts_from_when_the_table_has_its_close() {
     let mut fleet = Fleet::new(3);
     fleet.serve(0, id("a"));
     let now = fleet.now;
@@ -190,14 +166,14 @@ fn an_ids_minute_counts_from_its_end_however_long_its_close_was_on_its_way() {
     fleet.client(0).close(now, id("a").key);
     fleet.pass(seconds(40));
     fleet.gateways[0].state = State::Linked;
-    fleet.pass(seconds(20));
+    fleet.pass(seconds(60));
     assert_eq!(fleet.clone().open(1, id("a"), OTHER_BODY), Err(Error::Conflict));
     fleet.pass(ms(1200));
-    assert_eq!(fleet.open(1, id("a"), OTHER_BODY), Ok(None));
+    assert_eq!(fleet.open(1, id("a"), OTHER_BODY), Ok(0));
 }
 
 #[test]
-fn a_minute_passes_while_there_is_no_leader_and_no_faster() {
+fn time_with_no_leader_does_not_count_towards_a_minute() {
     for next_leader in [0, 1, 2] {
         let mut fleet = Fleet::new(3);
         fleet.pass(seconds(5));
@@ -205,21 +181,8 @@ fn a_minute_passes_while_there_is_no_leader_and_no_faster() {
         fleet.elect(None);
         fleet.pass(seconds(40));
         fleet.elect(Some(next_leader));
-        fleet.assert_barred_for(20);
+        fleet.assert_barred_for(60);
     }
-}
-
-#[test]
-fn a_leader_counts_from_the_last_entry_in_its_log_and_not_the_last_that_it_has_applied() {
-    let mut fleet = Fleet::new(3);
-    fleet.lagging = Some(2);
-    fleet.pass(seconds(10));
-    fleet.cancel_a(0).unwrap();
-    fleet.elect(None);
-    fleet.pass(seconds(40));
-    fleet.lagging = None;
-    fleet.elect(Some(2));
-    fleet.assert_barred_for(20);
 }
 
 #[test]
@@ -256,8 +219,8 @@ fn the_table_is_the_same_whether_a_silent_gateways_request_has_ended_or_not() {
         let [ended, running] = [true, false].map(|ends| {
             let mut fleet = Fleet::new(3);
             match has_begun {
-                true => fleet.serve(0, id("a")),
-                false => assert_eq!(fleet.open(0, id("a"), BODY), Ok(None)),
+                true => _ = fleet.serve(0, id("a")),
+                false => assert_eq!(fleet.open(0, id("a"), BODY), Ok(0)),
             }
             let now = fleet.now;
             fleet.gateways[0].state = State::CutOff;
@@ -273,21 +236,6 @@ fn the_table_is_the_same_whether_a_silent_gateways_request_has_ended_or_not() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "the outage was not counted")]
-    fn an_outage_is_counted_by_a_leader_that_missed_all_of_the_last_ones_term() {
-        let mut fleet = Fleet::new(3);
-        fleet.lagging = Some(2);
-        fleet.elect(Some(1));
-        fleet.cancel_a(0).unwrap();
-        fleet.elect(None);
-        fleet.pass(seconds(40));
-        fleet.lagging = None;
-        fleet.elect(Some(2));
-        fleet.pass(seconds(25));
-        assert_eq!(fleet.open(1, id("a"), BODY), Ok(None), "the outage was not counted");
-    }
 
     #[test]
     #[should_panic(expected = "Revoked")]
@@ -309,6 +257,6 @@ mod known_issues {
         assert!(fleet.cancel_a(0).is_err());
         fleet.gateways[0].state = State::Linked;
         fleet.pass(seconds(25));
-        assert_eq!(fleet.open(1, id("a"), BODY), Ok(None), "its minute began at the waking");
+        assert_eq!(fleet.open(1, id("a"), BODY), Ok(0), "its minute began at the waking");
     }
 }

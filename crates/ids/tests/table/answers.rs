@@ -1,11 +1,11 @@
 //! A cancel lasts for a minute from its 200, however late that is written.
 
-use baton_ids::{CancelId, Error, Event, MEMORY};
-use baton_protocol::table::Command::{Cancel, Open};
+use baton_ids::{CancelId, Error, Event};
+use baton_protocol::table::Command::Cancel;
 use baton_protocol::table::Outcome;
 
 use crate::fleet::{Fleet, State};
-use crate::log::Log;
+use crate::log::{Log, open};
 use crate::{BODY, LEASE, id, ms, seconds};
 
 /// Gateway 0 has a 200 in hand.
@@ -33,7 +33,7 @@ impl Fleet {
         self.pass(seconds(60));
         assert!(self.is_barred());
         self.pass(ms(1200));
-        assert_eq!(self.open(1, id("a"), BODY), Ok(None));
+        assert_eq!(self.open(1, id("a"), BODY), Ok(0));
     }
 }
 
@@ -64,32 +64,10 @@ fn a_200_that_is_never_reported_lasts_for_a_minute_after_its_gateways_lease() {
 }
 
 #[test]
-fn a_new_table_learns_of_a_200_that_is_yet_to_be_written() {
-    let mut fleet = confirmed();
-    fleet.lose_table();
-    fleet.pass(MEMORY * 2);
-    assert!(fleet.is_barred());
-}
-
-#[test]
-fn under_earlier_rules_the_table_is_what_an_earlier_release_has() {
-    let [new, old] = [Some(1), None].map(|number| {
-        let mut log = Log::confirmed();
-        log.run(1, Cancel(id("a"), number, None));
-        log.pass(seconds(30));
-        assert_eq!(log.copy().chunks(), log.chunks());
-        log.settings.rules = 3;
-        log.run(1, Cancel(id("b"), number, None));
-        log
-    });
-    assert_eq!(new.chunks(), old.chunks());
-}
-
-#[test]
 fn a_copy_of_the_table_waits_for_the_same_answers() {
     let mut log = Log::confirmed();
-    log.run(1, Cancel(id("a"), Some(1), None));
+    log.run(1, Cancel { id: id("a"), number: Some(1), late_by: None });
     let mut copy = log.copy();
     copy.pass(seconds(70));
-    assert_eq!(copy.run(2, Open(id("a"), BODY, None, None)), Some(Outcome::Cancelled));
+    assert_eq!(copy.run(2, open(id("a"), BODY)), Some(Outcome::Cancelled));
 }

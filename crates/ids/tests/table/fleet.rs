@@ -1,14 +1,16 @@
 //! Real clients and services, around a log that commits at once while there is a leader.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use baton_ids::{Action, Client, Entry, Event, Output, Service, Settings, Stream, Table};
-use baton_protocol::table::{
-    Call, Id, Leader, Order, Proposal, Reply, Standing, StreamId, TableId,
+use baton_ids::{
+    Action, CancelId, Client, Entry, Error, Event, Opening, Output, RunId, Service, Settings, Table,
 };
-use baton_protocol::{CallerId, NodeId};
+use baton_protocol::table::{Call, Id, Leader, Order, Proposal, Reply, Shard, Standing, TableId};
+use baton_protocol::{BodyDigest, CallerId, TokenId};
 
-use crate::{BODY, LEASE, TENANT, lease, lessee, ms};
+use crate::log::beginning;
+use crate::{BODY, LEASE, TENANT, lease, lessee, ms, new_with, with};
 
 /// Changes a call, and a reply, on its way.
 type Tamper = (fn(&mut Call), fn(&mut Reply));
@@ -18,6 +20,8 @@ pub struct Fleet {
     pub now: Duration,
     pub gateways: Vec<Gateway>,
     replicas: Vec<(Service, Table)>,
+    shards: u16,
+    /// Its ordinal in each shard.
     leader: Option<usize>,
     terms: u64,
     starts: u64,
@@ -25,11 +29,13 @@ pub struct Fleet {
     /// After an entry, the leader writes no other for this long for each of its commands.
     pub command_time: Duration,
     pub busy_until: Duration,
+    /// An entry is applied this long after it was written.
+    pub sync_time: Duration,
     pub commands_committed: u32,
     /// A follower that applies nothing for now.
     pub lagging: Option<usize>,
-    /// Each with the follower that has yet to apply it.
-    unapplied: Vec<(usize, Entry)>,
+    /// Each with the replica that has yet to apply it, and when that may.
+    unapplied: Vec<(usize, Duration, Entry)>,
 }
 
 #[derive(Clone)]
@@ -67,18 +73,6 @@ impl Gateway {
     }
 }
 
-pub fn stream(number: u64) -> Stream {
-    let decode_address = "decode:1".into();
-    Stream {
-        id: StreamId(number),
-        decode: NodeId(1),
-        decode_address,
-        cached_tokens: 0,
-        began_on: None,
-        class: None,
-    }
-}
-
 impl Fleet {
     /// Two gateways with leases, in a confirmed table that replica 0 leads.
     pub fn new(replicas: usize) -> Self {
@@ -86,18 +80,31 @@ impl Fleet {
     }
 
     pub fn tampered(replicas: usize, tamper: Tamper) -> Self {
+        Self::build(replicas, 1, Settings::with_lease(LEASE), tamper)
+    }
+
+    /// Each shard has three replicas.
+    pub fn sharded(shards: u16, settings: Settings) -> Self {
+        Self::build(3 * usize::from(shards), shards, settings, (|_| {}, |_| {}))
+    }
+
+    fn build(replicas: usize, shards: u16, settings: Settings, tamper: Tamper) -> Self {
         let (now, gateways) = (Duration::ZERO, Vec::new());
-        let replicas = vec![Self::replica(TableId(0)); replicas];
+        let table = |ordinal| TableId((ordinal * usize::from(shards) / replicas) as u64);
+        let replica = |ordinal| (Service::new(settings), Table::new(table(ordinal)));
+        let replicas = (0..replicas).map(replica).collect();
         let mut fleet = Self {
             now,
             gateways,
             replicas,
+            shards,
             leader: None,
             terms: 0,
             starts: 0,
             tamper,
             command_time: Duration::ZERO,
             busy_until: now,
+            sync_time: Duration::ZERO,
             commands_committed: 0,
             lagging: None,
             unapplied: Vec::new(),
@@ -109,14 +116,24 @@ impl Fleet {
         fleet
     }
 
-    fn replica(table: TableId) -> (Service, Table) {
-        (Service::new(Settings::with_lease(LEASE)), Table::new(table))
+    /// The replicas of the shard that has that one.
+    fn shard_of(&self, ordinal: usize) -> Range<usize> {
+        let size = self.replicas.len() / usize::from(self.shards);
+        ordinal / size * size..(ordinal / size + 1) * size
+    }
+
+    fn leader_of(&self, ordinal: usize) -> Option<usize> {
+        self.leader.map(|it| self.shard_of(ordinal).start + it)
+    }
+
+    fn leaders(&self) -> Vec<usize> {
+        (0..self.replicas.len()).filter(|&it| self.leader_of(it) == Some(it)).collect()
     }
 
     /// Starts a gateway in that seat.
     pub fn start(&mut self, seat: usize) {
         self.starts += 1;
-        let mut client = Client::new(lease(self.starts), lessee(seat as u64), self.replicas.len());
+        let mut client = Client::new(lease(self.starts), lessee(seat as u64), self.replicas.len(), self.shards);
         for (ordinal, (service, _)) in self.replicas.iter_mut().enumerate() {
             service.handle_hang_up(CallerId(seat as u64));
             client.handle_link_up(self.now, ordinal);
@@ -129,26 +146,28 @@ impl Fleet {
 
     pub fn elect(&mut self, leader: Option<usize>) {
         (self.leader, self.terms) = (leader, self.terms + 1);
-        for (ordinal, (service, table)) in self.replicas.iter_mut().enumerate() {
-            let leader = match leader {
+        for ordinal in 0..self.replicas.len() {
+            let leader = match self.leader_of(ordinal) {
                 None => Leader::Unknown,
                 Some(leader) if leader == ordinal => Leader::Me,
                 Some(_) => Leader::Other,
             };
-            service.set_standing(
-                self.now,
-                Some(Standing { table: table.id(), term: self.terms, leader }),
-            );
-            let unapplied = self.unapplied.iter().filter(|it| it.0 == ordinal);
-            service.count_interregnum(self.now, table, unapplied.map(|it| it.1.clone()));
+            let index = (ordinal / self.shard_of(ordinal).len()) as u16;
+            let (shard, (service, table)) = (Shard { index, count: self.shards }, &mut self.replicas[ordinal]);
+            let standing = Standing { table: table.id(), term: self.terms, leader, shard };
+            service.set_standing(self.now, Some(standing));
         }
     }
 
     /// Replaces every replica, with a new table. The gateways find out by their heartbeats.
     pub fn lose_table(&mut self) {
-        let new = Self::replica(TableId(self.table().id().0 + 1));
-        self.replicas.fill(new);
+        let table = Table::new(TableId(self.table().id().0 + 1));
+        self.replicas.fill((Service::new(Settings::with_lease(LEASE)), table));
         self.elect(Some(0));
+    }
+
+    pub fn replica(&mut self, ordinal: usize) -> &mut (Service, Table) {
+        &mut self.replicas[ordinal]
     }
 
     pub fn table(&self) -> &Table {
@@ -156,7 +175,9 @@ impl Fleet {
     }
 
     pub fn order(&mut self, order: Order) {
-        self.replicas[self.leader.unwrap()].0.handle_forwarded(Proposal::Order(0, order));
+        for leader in self.leaders() {
+            self.replicas[leader].0.handle_forwarded(Proposal::Order(0, order));
+        }
         self.settle();
     }
 
@@ -216,7 +237,13 @@ impl Fleet {
 
     fn commit(&mut self) {
         self.route();
-        while let Some(leader) = self.leader.filter(|_| self.now >= self.busy_until)
+        self.apply();
+        self.leaders().into_iter().for_each(|it| self.write_entries(it));
+        self.route();
+    }
+
+    fn write_entries(&mut self, leader: usize) {
+        while self.now >= self.busy_until
             && let Some(at) = self.replicas[leader].0.wake_at()
             && let Some(entry) = self.replicas[leader].0.propose(at.min(self.now))
         {
@@ -227,13 +254,18 @@ impl Fleet {
             let commands = commands.sum();
             self.commands_committed += commands;
             self.busy_until = self.now + self.command_time * commands;
-            self.unapplied.extend((0..self.replicas.len()).map(|it| (it, entry.clone())));
-            for (ordinal, entry) in self.unapplied.extract_if(.., |it| Some(it.0) != self.lagging) {
-                let (service, table) = &mut self.replicas[ordinal];
-                service.apply(self.now, table, entry).unwrap();
-            }
+            let due_at = self.now + self.sync_time;
+            self.unapplied.extend(self.shard_of(leader).map(|it| (it, due_at, entry.clone())));
+            self.apply();
         }
-        self.route();
+    }
+
+    fn apply(&mut self) {
+        let is_due = |it: &mut (_, _, _)| Some(it.0) != self.lagging && it.1 <= self.now;
+        for (ordinal, _, entry) in self.unapplied.extract_if(.., is_due) {
+            let (service, table) = &mut self.replicas[ordinal];
+            service.apply(table, entry).unwrap();
+        }
     }
 
     fn route(&mut self) {
@@ -241,7 +273,8 @@ impl Fleet {
             for output in Vec::from_iter(self.replicas[ordinal].0.poll_outputs()) {
                 match output {
                     Output::Forward(it) => {
-                        self.replicas[self.leader.unwrap()].0.handle_forwarded(it)
+                        let leader = self.leader_of(ordinal).unwrap();
+ self.replicas[leader].0.handle_forwarded(it);
                     }
                     Output::Reply(CallerId(index), mut reply) => {
                         self.tamper.1(&mut reply);
@@ -264,20 +297,73 @@ impl Fleet {
         self.pass(time);
         std::mem::take(&mut self.gateways[gateway].events)
     }
+}
 
-    pub fn make_up(&mut self, gateway: usize) -> Id {
-        Id::new(TENANT, &self.client(gateway).maker().make_up(TENANT, 1))
+/// What a gateway does for a request.
+impl Fleet {
+    pub fn unlogged(&mut self, gateway: usize, number: u64) -> Id {
+        Id::new(TENANT, &Id::make_up_unlogged(TENANT, self.client(gateway).lease(), number))
     }
 
-    /// Opens an ID and becomes its first owner.
+    /// Opens an ID that a client has brought, and returns its answer's length. That must come within 150 ms.
     #[track_caller]
-    pub fn serve(&mut self, gateway: usize, id: Id) {
-        let (now, key) = (self.now, id.key);
-        self.client(gateway).open(now, id, BODY, id.made_up.is_some()).unwrap();
-        assert_eq!(self.events_after(gateway, ms(0)), [Event::Opened { key, owner: None }]);
-        let version =
-            self.client(gateway).swap(now, key, None, stream(1), Default::default()).unwrap();
-        let swapped = Event::Swapped { key, version, result: Ok(()) };
-        assert_eq!(self.events_after(gateway, ms(150)), [swapped]);
+    pub fn open(&mut self, gateway: usize, id: Id, body: Option<BodyDigest>) -> Result<u32, Error> {
+        self.open_with(gateway, id, with(body))
     }
+
+    #[track_caller]
+    pub fn open_with(&mut self, gateway: usize, id: Id, opening: Opening) -> Result<u32, Error> {
+        let now = self.now;
+        self.client(gateway).open(now, id, opening)?;
+        match self.events_after(gateway, ms(150)).pop() {
+            Some(Event::Opened { summary, .. }) => Ok(summary.length),
+            Some(Event::Refused { error, .. } | Event::Revoked { error, .. }) => Err(error),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Begins a run with those tokens. From position 0, the first names the answer.
+    #[track_caller]
+    pub fn write(&mut self, gateway: usize, id: Id, position: u32, tokens: &[u32]) -> RunId {
+        let client = self.client(gateway);
+        let run = client.begin_run(id.key, 0, position).unwrap();
+        client.set_beginning(run, beginning(tokens[0].into()));
+        client.append(run, &Vec::from_iter(tokens.iter().copied().map(TokenId)), &[], None, 0);
+        run
+    }
+
+    /// Opens a fresh ID, and commits its first token unless it is unlogged.
+    #[track_caller]
+    pub fn serve(&mut self, gateway: usize, id: Id) -> Option<RunId> {
+        let (now, opening) = (self.now, if id.unlogged.is_some() { new_with(BODY) } else { with(BODY) });
+        self.client(gateway).open(now, id, opening).unwrap();
+        let events = self.events_after(gateway, ms(0));
+        assert!(matches!(&events[..], [Event::Opened { summary, .. }] if summary.length == 0), "{events:?}");
+        let run = id.unlogged.is_none().then(|| self.write(gateway, id, 0, &[7]));
+        let committed = run.map(|run| Event::Committed { slot: 0, run, length: 1 });
+        assert_eq!(self.events_after(gateway, ms(150)), committed.as_slice());
+        run
+    }
+
+    pub fn close(&mut self, gateway: usize, id: Id) {
+        let now = self.now;
+        self.client(gateway).close(now, id.key);
+    }
+
+    /// Returns a cancel's answer, which must come within 150 ms.
+    #[track_caller]
+    pub fn cancel(&mut self, gateway: usize, id: Id) -> Result<(), Error> {
+        let now = self.now;
+        self.client(gateway).cancel(now, CancelId(1), id);
+        let (event, now) = (self.events_after(gateway, ms(150)).pop(), self.now);
+        self.client(gateway).answered(now, CancelId(1), false);
+        match event {
+            Some(Event::CancelDone { result, .. }) => result,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+pub fn revoked(id: Id, error: Error) -> [Event; 1] {
+    [Event::Revoked { key: id.key, error }]
 }

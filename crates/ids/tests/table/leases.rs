@@ -1,19 +1,19 @@
 //! A search for a broken promise, with one ID, two real clients and a real table.
 //!
-//! Raft is taken as correct, and a takeover as atomic. Every short sequence of steps is tried, and many
+//! Raft is taken as correct, and an answer has one token. Every short sequence of steps is tried, and many
 //! long ones. Each planted mistake must be found.
 
 use std::mem;
 use std::time::Duration;
 
 use baton_ids::testing::ignore_lease;
-use baton_ids::{CancelId, Event, MEMORY};
-use baton_protocol::table::{Call, Command, Id, Order, Proposal, StreamId, Version};
+use baton_ids::{CancelId, Event, MEMORY, Opening};
+use baton_protocol::table::{Call, Command, Id, Order, Proposal, StreamId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fleet::{Fleet, State, stream};
-use crate::{BODY, LEASE, id, ms, seconds};
+use crate::fleet::{Fleet, State};
+use crate::{BODY, LEASE, id, ms, seconds, with};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -23,9 +23,18 @@ enum Mistake {
     NoRestrictions,
     /// An operator says that no gateway has exited, though one has.
     FalseNoneLost,
-    /// The table takes a made-up ID for a client's own.
+    /// The table takes an unlogged ID for a client's own.
     MakerIgnored,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Brought,
+    MadeUp,
+    Unlogged,
+}
+
+const KINDS: [Kind; 3] = [Kind::Brought, Kind::MadeUp, Kind::Unlogged];
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -55,7 +64,7 @@ struct World {
     barred_until: Duration,
     /// The last answer, and until when it must be the only one.
     answer: Option<(StreamId, Duration)>,
-    /// When the table was founded, while a gateway that ran before then has yet to restore to it.
+    /// When the table was founded, while a gateway that ran before then has not been replaced.
     founded_at: Option<Duration>,
     /// A gateway has stayed away for a new table's first minute, so its IDs may be forgotten.
     is_excused: bool,
@@ -69,24 +78,24 @@ struct World {
 enum Request {
     None,
     Opening,
-    Swapping(Version, StreamId),
+    Appending(StreamId),
     Serving(StreamId),
 }
 
 type Verdict = Result<(), &'static str>;
 
 impl World {
-    fn new(mistake: Option<Mistake>, is_made_up: bool) -> Self {
+    fn new(mistake: Option<Mistake>, kind: Kind) -> Self {
         let mut fleet = match mistake {
             Some(Mistake::NoLeaseCheck) => Fleet::tampered(1, (|_| {}, ignore_lease)),
             Some(Mistake::MakerIgnored) => Fleet::tampered(1, (ignore_maker, |_| {})),
             _ => Fleet::new(1),
         };
         Self {
-            id: if is_made_up { fleet.make_up(0) } else { id("id") },
+            id: if kind == Kind::Unlogged { fleet.unlogged(0, 1) } else { id("id") },
             fleet,
             mistake,
-            is_secret: is_made_up,
+            is_secret: kind != Kind::Brought,
             streams: 0,
             requests: [Request::None; 2],
             cancels: [None; 2],
@@ -104,7 +113,7 @@ impl World {
         let mut steps = Vec::from([ms(150), seconds(50), LEASE + seconds(1)].map(Step::Pass));
         steps.push(Step::LoseTable);
         let is_new = !self.fleet.table().status().restrictions.confirms_no_cancel_for.is_zero();
-        if is_new && (0..2).all(|it| self.state(it) == State::Dead || self.has_restored(it)) {
+        if is_new && (0..2).all(|it| self.state(it) == State::Dead || self.is_of_this_table(it)) {
             steps.push(Step::Confirm);
         }
         for gateway in 0..2 {
@@ -137,9 +146,9 @@ impl World {
         self.fleet.gateways[gateway].state
     }
 
-    fn has_restored(&self, gateway: usize) -> bool {
+    fn is_of_this_table(&self, gateway: usize) -> bool {
         let lease = self.fleet.gateways[gateway].client.lease();
-        self.fleet.table().status().leases.iter().any(|it| it.lease == lease && it.has_restored)
+        self.fleet.table().status().leases.iter().any(|it| it.lease == lease)
     }
 
     /// Whether it has a stream, and could write to it if it ran now.
@@ -153,7 +162,7 @@ impl World {
         let (now, id) = (self.fleet.now, self.id);
         match step {
             Step::Request(gateway) => {
-                match self.fleet.client(gateway).open(now, id, BODY, self.is_secret) {
+                match self.fleet.client(gateway).open(now, id, Opening { is_new: self.is_secret, ..with(BODY) }) {
                     Ok(()) => self.requests[gateway] = Request::Opening,
                     Err(_) => self.is_secret = false,
                 }
@@ -204,7 +213,7 @@ impl World {
     }
 
     fn exit(&mut self, gateway: usize) {
-        self.has_lost_a_gateway |= !self.has_restored(gateway);
+        self.has_lost_a_gateway |= !self.is_of_this_table(gateway);
         (self.fleet.gateways[gateway].state, self.exited_at) = (State::Dead, Some(self.fleet.now));
         (self.requests[gateway], self.cancels[gateway]) = (Request::None, None);
         self.is_secret &= gateway > 0;
@@ -212,7 +221,7 @@ impl World {
 
     fn pass(&mut self, time: Duration) -> Verdict {
         self.fleet.now += time;
-        let is_any_away = self.has_lost_a_gateway || !(0..2).all(|it| self.has_restored(it));
+        let is_any_away = self.has_lost_a_gateway || !(0..2).all(|it| self.is_of_this_table(it));
         self.founded_at = self.founded_at.filter(|_| is_any_away || time.is_zero());
         self.is_excused |= self.founded_at.is_some_and(|at| self.fleet.now >= at + MEMORY);
         loop {
@@ -236,29 +245,22 @@ impl World {
     }
 
     fn handle(&mut self, gateway: usize, event: &Event) -> Verdict {
-        let (now, key) = (self.fleet.now, self.id.key);
+        let key = self.id.key;
         match (event, self.requests[gateway]) {
-            (Event::Opened { owner, .. }, Request::Opening) => {
+            (Event::Opened { summary, .. }, Request::Opening) => {
                 self.streams += 1;
-                let answer = owner.as_ref().map_or(StreamId(self.streams), |it| it.stream);
-                let expected = owner.as_ref().map(|it| it.version);
-                match self.fleet.client(gateway).swap(
-                    now,
-                    key,
-                    expected,
-                    stream(answer.0),
-                    Default::default(),
-                ) {
-                    Some(version) => self.requests[gateway] = Request::Swapping(version, answer),
-                    None => self.close(gateway),
+                let answer = summary.beginning.as_ref().map_or(StreamId(self.streams), |it| it.name);
+                if summary.length > 0 || self.id.unlogged.is_some() {
+                    return self.serve(gateway, answer);
+                }
+                // It may have been revoked since.
+                if self.fleet.client(gateway).has_granted_body(key) {
+                    self.fleet.write(gateway, self.id, 0, &[answer.0 as u32]);
+                    self.requests[gateway] = Request::Appending(answer);
                 }
             }
-            (Event::Swapped { version, result: Ok(()), .. }, Request::Swapping(sent, answer))
-                if *version == sent =>
-            {
-                return self.serve(gateway, answer);
-            }
-            (Event::Swapped { .. } | Event::Refused { .. } | Event::Revoked { .. }, _) => {
+            (Event::Committed { .. }, Request::Appending(answer)) => return self.serve(gateway, answer),
+            (Event::Lost { .. } | Event::Refused { .. } | Event::Revoked { .. }, _) => {
                 self.close(gateway);
             }
             (Event::CancelDone { result, .. }, _) => {
@@ -278,6 +280,7 @@ impl World {
 
     fn serve(&mut self, gateway: usize, answer: StreamId) -> Verdict {
         let now = self.fleet.now;
+        self.fleet.client(gateway).keep(self.id.key);
         let is_second = self.answer.is_some_and(|(last, until)| last != answer && now < until)
             || (self.is_serving(1 - gateway)
                 && self.requests[1 - gateway] != Request::Serving(answer));
@@ -309,8 +312,8 @@ impl World {
 fn ignore_maker(call: &mut Call) {
     if let Call::Propose(_, Proposal::Batch(batch)) = call {
         for command in &mut batch.commands {
-            if let Command::Open(id, ..) | Command::Cancel(id, ..) = command {
-                id.made_up = None;
+            if let Command::Cancel { id, .. } = command {
+                id.unlogged = None;
             }
         }
     }
@@ -320,13 +323,13 @@ fn ignore_maker(call: &mut Call) {
 /// then `walks` random sequences of 25.
 fn search(mistake: Option<Mistake>, depth: usize, walks: u64) -> Result<u64, String> {
     let mut tried = 0;
-    for is_made_up in [false, true] {
-        let world = World::new(mistake, is_made_up);
+    for kind in KINDS {
+        let world = World::new(mistake, kind);
         tried += world.search(depth)? + world.after(Step::Request(0))?.search(depth)?;
     }
     for seed in 0..walks {
         let mut random = SmallRng::seed_from_u64(seed);
-        (0..25).try_fold(World::new(mistake, seed % 2 == 0), |world, _| {
+        (0..25).try_fold(World::new(mistake, KINDS[seed as usize % 3]), |world, _| {
             let steps = world.steps();
             world.after(steps[random.random_range(..steps.len())])
         })?;

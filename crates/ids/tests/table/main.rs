@@ -2,21 +2,30 @@
 
 mod ages;
 mod answers;
+mod appends;
+mod bills;
 mod bodies;
 mod client;
 mod commands;
 mod fleet;
 mod forecasts;
-mod grace;
+mod forgetting;
+mod fuzz;
 mod leases;
 mod log;
 mod model;
 mod overload;
-mod rivals;
+mod reach;
+mod room;
+mod runs;
+mod search;
+mod shards;
 mod turns;
+mod unlogged;
 
 use std::time::Duration;
 
+use baton_ids::Opening;
 use baton_protocol::table::{Id, LeaseId, Lessee};
 use baton_protocol::{BodyDigest, Seat, Tenant};
 
@@ -30,6 +39,16 @@ const OTHER_TENANT: Tenant = Tenant([2; 16]);
 
 fn id(text: &str) -> Id {
     Id::new(TENANT, text)
+}
+
+/// A request with an ID of its own, and at most 256 tokens.
+fn with(body: Option<BodyDigest>) -> Opening {
+    Opening { body, tokens_max: 256, ..Opening::default() }
+}
+
+/// The same with an ID that its gateway has made up.
+fn new_with(body: Option<BodyDigest>) -> Opening {
+    Opening { is_new: true, ..with(body) }
 }
 
 fn lease(number: u64) -> LeaseId {

@@ -1,12 +1,13 @@
 //! A table that is asked for more than it can commit.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_ids::Event;
 use baton_protocol::table::Reply;
 
 use crate::fleet::{Fleet, State};
-use crate::{BODY, id, ms};
+use crate::{BODY, id, ms, with};
 
 #[test]
 fn at_ten_times_what_it_can_commit_most_of_its_commits_are_still_in_time() {
@@ -15,17 +16,18 @@ fn at_ten_times_what_it_can_commit_most_of_its_commits_are_still_in_time() {
     fleet.settle();
     // So it can open and close five IDs in a millisecond, and is asked for fifty.
     fleet.command_time = Duration::from_micros(100);
-    let mut opened = 0;
+    let (mut opened, mut asked_at) = (0, BTreeMap::new());
     for millisecond in 0..4000 {
         for gateway in 0..10 {
             let now = fleet.now;
             for request in 0..5 {
                 let id = id(&format!("{millisecond} {gateway} {request}"));
-                _ = fleet.client(gateway).open(now, id, BODY, false);
+                asked_at.insert(id.key, now);
+                _ = fleet.client(gateway).open(now, id, with(BODY));
             }
             for event in std::mem::take(&mut fleet.gateways[gateway].events) {
                 if let Event::Opened { key, .. } = event {
-                    opened += u32::from(millisecond >= 3000);
+                    opened += u32::from(millisecond >= 3000 && now <= asked_at[&key] + ms(120));
                     fleet.client(gateway).close(now, key);
                 }
             }
@@ -42,11 +44,12 @@ fn commands_that_are_sent_again_and_again_enter_the_log_once() {
         (fleet.gateways[0].state, fleet.busy_until) = (state, ms(400));
         let before = fleet.commands_committed;
         for request in 0..100 {
-            fleet.client(0).open(ms(0), id(&request.to_string()), BODY, false).unwrap();
+            fleet.client(0).open(ms(0), id(&request.to_string()), with(BODY)).unwrap();
         }
         fleet.pass(ms(900));
-        // Each is closed once its wait is over.
-        assert_eq!(fleet.commands_committed - before, 200, "{state:?}");
+        // A gateway that hears nothing gives each up, and closes it.
+        let commands = if state == State::Deaf { 200 } else { 100 };
+        assert_eq!(fleet.commands_committed - before, commands, "{state:?}");
     }
 }
 

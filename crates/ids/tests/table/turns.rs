@@ -1,30 +1,31 @@
 //! Who is served while the table is behind.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_ids::{CancelId, Client, Event};
+use baton_ids::{CancelId, Client, Event, Opening};
 use baton_protocol::table::Id;
 
 use crate::fleet::Fleet;
-use crate::{BODY, OTHER_TENANT, id, ms};
+use crate::{BODY, OTHER_TENANT, id, ms, with};
 
 /// A gateway asks the table about an ID, under a number that is never used again.
 type Ask = fn(&mut Client, Duration, Id, u64);
 
-const OPEN: Ask = |client, now, id, _| _ = client.open(now, id, BODY, false);
-const RESUME: Ask = |client, now, id, _| _ = client.open_after(now, id, BODY, false, None);
+const OPEN: Ask = |client, now, id, _| _ = client.open(now, id, with(BODY));
+const RESUME: Ask = |client, now, id, _| _ = client.open(now, id, Opening { is_resume: true, ..with(BODY) });
 const CANCEL: Ask = |client, now, id, number| client.cancel(now, CancelId(number), id);
 
 const GATEWAYS: usize = 20;
 
-/// One tenant asks for twice what the table can commit. Returns how many of 100 other questions fail.
+/// One tenant asks for twice what the table can commit. Returns how many of 100 other questions fail,
+/// or take over 120 ms to open.
 fn failures_beside(flood: Ask, ask: Ask, id_of: fn(&str) -> Id) -> usize {
     let mut fleet = Fleet::new(1);
     (2..GATEWAYS).for_each(|seat| fleet.start(seat));
     fleet.settle();
     fleet.command_time = Duration::from_micros(10);
-    let (mut keys, mut cancels, mut number, mut served) = (BTreeSet::new(), BTreeSet::new(), 0, 0);
+    let (mut keys, mut cancels, mut number, mut served) = (BTreeMap::new(), BTreeSet::new(), 0, 0);
     for millisecond in 0..3200 {
         for gateway in 0..GATEWAYS {
             let now = fleet.now;
@@ -36,13 +37,13 @@ fn failures_beside(flood: Ask, ask: Ask, id_of: fn(&str) -> Id) -> usize {
             {
                 number += 1;
                 let id = id_of(&number.to_string());
-                _ = (keys.insert(id.key), cancels.insert(number));
+                _ = (keys.insert(id.key, now), cancels.insert(number));
                 ask(fleet.client(gateway), now, id, number);
             }
             for event in std::mem::take(&mut fleet.gateways[gateway].events) {
                 match event {
                     Event::Opened { key, .. } => {
-                        served += usize::from(keys.contains(&key));
+                        served += usize::from(keys.get(&key).is_some_and(|&at| now <= at + ms(120)));
                         fleet.client(gateway).close(now, key);
                     }
                     Event::CancelDone { id, result, .. } => {
@@ -88,7 +89,7 @@ fn a_table_that_is_only_slow_is_not_taken_to_be_far_away() {
     for request in 0..10 {
         let now = fleet.now;
         fleet.busy_until = now + ms(150);
-        fleet.client(0).open(now, id(&request.to_string()), BODY, false).unwrap();
+        fleet.client(0).open(now, id(&request.to_string()), with(BODY)).unwrap();
         fleet.client(0).close(now, id(&request.to_string()).key);
         fleet.pass(ms(150));
         assert!(!fleet.client(0).is_far());

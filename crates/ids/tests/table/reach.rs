@@ -1,0 +1,115 @@
+//! A table that is out of reach is given up at once, and one that is only slow is waited for.
+
+use baton_ids::{CancelId, Error, Event};
+
+use crate::fleet::{Fleet, State, revoked};
+use crate::{BODY, id, ms, seconds, with};
+
+fn with_slow_disks() -> Fleet {
+    let mut fleet = Fleet::new(3);
+    fleet.sync_time = ms(900);
+    fleet.pass(seconds(2));
+    fleet
+}
+
+impl Fleet {
+    fn ask(&mut self, text: &str) -> Result<(), Error> {
+        let now = self.now;
+        self.client(0).open(now, id(text), with(BODY))
+    }
+
+    fn is_in_reach(&mut self) -> bool {
+        let now = self.now;
+        self.client(0).is_in_reach(now, id("a").key)
+    }
+}
+
+#[test]
+fn a_cut_off_gateway_refuses_ids_in_time_and_keeps_those_that_it_has() {
+    let (mut fleet, running) = (Fleet::new(1), id("running"));
+    fleet.serve(0, running);
+    fleet.gateways[0].state = State::CutOff;
+    assert_eq!(fleet.open(0, id("a"), BODY), Err(Error::TableSilent));
+    fleet.ask("running").unwrap();
+    let refused = Event::Refused { key: running.key, error: Error::TableSilent };
+    assert_eq!(fleet.events_after(0, seconds(2)), [refused]);
+    let now = fleet.now;
+    assert_eq!(fleet.client(0).refusal(now), Some(Error::TableSilent));
+    assert_eq!(fleet.ask("b"), Err(Error::TableSilent));
+
+    fleet.gateways[0].state = State::Linked;
+    fleet.pass(seconds(3));
+    assert_eq!([running, id("a")].map(|it| fleet.open(0, it, BODY)), [Ok(1), Ok(0)]);
+}
+
+#[test]
+fn a_table_with_slow_disks_stays_in_reach_and_serves_every_request() {
+    let (mut fleet, mut opened) = (with_slow_disks(), 0);
+    for millisecond in 0..6000 {
+        if millisecond < 5000 {
+            fleet.ask(&millisecond.to_string()).unwrap();
+        }
+        for event in fleet.events_after(0, ms(1)) {
+            let Event::Opened { key, .. } = event else { panic!("{event:?}") };
+            let now = fleet.now;
+            fleet.client(0).close(now, key);
+            opened += 1;
+        }
+        assert!(fleet.is_in_reach());
+    }
+    let now = fleet.now;
+    assert_eq!((opened, fleet.client(0).is_committing(now, id("a").key)), (5000, false));
+}
+
+#[test]
+fn a_slow_table_that_goes_out_of_reach_is_given_up_as_soon() {
+    for waited in (0..400).step_by(7) {
+        let mut fleet = with_slow_disks();
+        fleet.ask("a").unwrap();
+        fleet.pass(ms(waited));
+        fleet.gateways[0].state = State::CutOff;
+        assert_eq!(fleet.events_after(0, ms(140)), revoked(id("a"), Error::TableSilent));
+    }
+}
+
+#[test]
+fn a_table_that_is_in_reach_and_commits_nothing_is_busy_before_the_first_token_is_due() {
+    let mut fleet = Fleet::new(3);
+    fleet.busy_until = seconds(60);
+    fleet.ask("a").unwrap();
+    assert_eq!(fleet.events_after(0, ms(3900)), []);
+    assert_eq!(fleet.events_after(0, ms(100)), revoked(id("a"), Error::TableSlow));
+}
+
+#[test]
+fn an_election_is_waited_for_and_a_table_that_elects_nobody_is_not() {
+    let mut fleet = Fleet::new(3);
+    fleet.elect(None);
+    fleet.ask("a").unwrap();
+    assert_eq!(fleet.events_after(0, ms(1200)), []);
+    let mut elected = fleet.clone();
+    elected.elect(Some(1));
+    assert!(matches!(elected.events_after(0, ms(1))[..], [Event::Opened { .. }]));
+    assert_eq!(fleet.events_after(0, ms(350)), revoked(id("a"), Error::TableSilent));
+    assert_eq!(fleet.ask("b"), Err(Error::TableSilent));
+}
+
+#[test]
+fn a_minority_with_no_leader_is_out_of_reach_at_once() {
+    let mut fleet = Fleet::new(3);
+    fleet.elect(None);
+    fleet.replica(1).0.set_standing(ms(0), None);
+    fleet.client(0).handle_link_down(ms(0), 0);
+    fleet.gateways[0].is_cut_from = Some(0);
+    assert_eq!(fleet.open(0, id("a"), BODY), Err(Error::TableSilent));
+}
+
+#[test]
+fn a_cancel_ends_its_stream_before_any_disk_has_it() {
+    let mut fleet = Fleet::new(3);
+    fleet.serve(0, id("a"));
+    fleet.sync_time = ms(900);
+    let now = fleet.now;
+    fleet.client(1).cancel(now, CancelId(1), id("a"));
+    assert_eq!(fleet.events_after(0, ms(0)), revoked(id("a"), Error::Cancelled));
+}

@@ -1,0 +1,187 @@
+//! How a gateway's tokens get to the table, and back.
+
+use baton_ids::{Error, Event, RunId, Settings};
+use baton_protocol::table::{Call, Command, Proposal, Reply};
+use baton_protocol::{Finish, Logprob, TokenId};
+
+use crate::fleet::{Fleet, State};
+use crate::{BODY, LEASE, OTHER_BODY, id, ms, seconds, with};
+
+fn committed(run: RunId, length: u32) -> Event {
+    Event::Committed { slot: 0, run, length }
+}
+
+impl Fleet {
+    pub fn append(&mut self, gateway: usize, run: RunId, token: u32) {
+        self.client(gateway).append(run, &[TokenId(token)], &[], None, 0);
+    }
+
+    fn tokens(&self) -> Vec<u32> {
+        self.table().tokens(id("a").key).map(|it| it.0).collect()
+    }
+
+    /// Reads until a read gives nothing.
+    fn read_all(&mut self, gateway: usize) -> (Vec<TokenId>, Vec<Logprob>) {
+        let mut all = (Vec::new(), Vec::new());
+        loop {
+            let now = self.now;
+            self.client(gateway).read(now, id("a").key, all.0.len() as u32);
+            let Some(Event::Read { tokens, logprobs, .. }) = self.events_after(gateway, ms(0)).pop() else {
+                panic!("the read had no reply");
+            };
+            if tokens.is_empty() {
+                return all;
+            }
+            assert!(size_of_val(&tokens[..]) + size_of_val(&logprobs[..]) <= 64 << 10);
+            all.0.extend(tokens);
+            all.1.extend(logprobs);
+        }
+    }
+}
+
+#[test]
+fn tokens_are_sent_without_waiting_and_the_ending_counts_as_one() {
+    let mut fleet = Fleet::new(3);
+    let run = fleet.serve(0, id("a")).unwrap();
+    fleet.gateways[0].state = State::Deaf;
+    fleet.append(0, run, 8);
+    fleet.pass(ms(1));
+    fleet.client(0).append(run, &[TokenId(9)], &[], Some(Finish::Stop), 1);
+    assert_eq!((fleet.events_after(0, ms(1)), fleet.tokens()), (vec![], vec![7, 8, 9]));
+    fleet.gateways[0].state = State::Linked;
+    assert_eq!(fleet.events_after(0, ms(0)), [committed(run, 2), committed(run, 4)]);
+}
+
+#[test]
+fn tokens_that_wait_for_a_leader_merge_into_one_append() {
+    let mut fleet = Fleet::new(3);
+    let run = fleet.serve(0, id("a")).unwrap();
+    fleet.elect(None);
+    for token in 0..100 {
+        fleet.pass(ms(30));
+        fleet.append(0, run, token);
+    }
+    fleet.elect(Some(2));
+    assert_eq!(fleet.events_after(0, ms(1)), [committed(run, 101)]);
+}
+
+#[test]
+fn an_append_whose_outcome_was_lost_is_not_applied_twice() {
+    let mut fleet = Fleet::new(3);
+    let run = fleet.serve(0, id("a")).unwrap();
+    fleet.append(0, run, 8);
+    fleet.tamper.1 = |reply| {
+        if let Reply::Applied { outcomes, .. } = reply {
+            outcomes.clear();
+        }
+    };
+    assert_eq!(fleet.events_after(0, ms(500)), []);
+    fleet.tamper.1 = |_| {};
+    assert_eq!((fleet.events_after(0, ms(500)), fleet.tokens()), (vec![committed(run, 2)], vec![7, 8]));
+}
+
+#[test]
+fn a_run_that_loses_hears_so_once_and_can_follow_the_winner() {
+    let (mut fleet, a) = (Fleet::new(3), id("a"));
+    let run = fleet.serve(0, a).unwrap();
+    assert_eq!(fleet.open(1, a, BODY), Ok(1));
+    fleet.gateways[0].state = State::Delayed;
+    for token in [1, 1] {
+        fleet.append(0, run, token);
+        fleet.pass(ms(1));
+    }
+    let winner = fleet.write(1, a, 1, &[2]);
+    assert_eq!(fleet.events_after(1, ms(1)), [committed(winner, 2)]);
+    fleet.gateways[0].state = State::Linked;
+    assert_eq!(fleet.events_after(0, ms(1)), [Event::Lost { slot: 0, run }]);
+    fleet.append(0, run, 1);
+    assert_eq!(fleet.events_after(0, ms(1)), []);
+    assert_eq!(fleet.read_all(0).0, [7, 2].map(TokenId));
+}
+
+#[test]
+fn a_run_is_told_nothing_of_an_earlier_one_of_its_hold_or_its_slot() {
+    for is_closed in [false, true] {
+        let (mut fleet, a) = (Fleet::new(3), id("a"));
+        let earlier = fleet.serve(0, a).unwrap();
+        fleet.gateways[0].state = State::Deaf;
+        fleet.append(0, earlier, 8);
+        fleet.pass(ms(1));
+        // Its outcome is among the events, and has not been taken.
+        fleet.gateways[0].hear(fleet.now);
+        fleet.gateways[0].state = State::Linked;
+        if is_closed {
+            fleet.close(0, a);
+            let now = fleet.now;
+            fleet.client(0).open(now, a, with(BODY)).unwrap();
+            assert!(matches!(fleet.events_after(0, ms(1))[..], [Event::Opened { .. }]));
+        }
+        let run = fleet.write(0, a, 1, &[9]);
+        fleet.append(0, earlier, 8);
+        assert_eq!(fleet.events_after(0, ms(1)), [Event::Lost { slot: 0, run }]);
+        assert_eq!(fleet.tokens(), [7, 8]);
+    }
+}
+
+#[test]
+fn the_longest_answer_is_written_and_read_in_pieces_with_its_logprobs() {
+    for (length, each) in [(1 << 20, 0), (20_000, 21)] {
+        let (mut fleet, a) = (Fleet::new(3), id("a"));
+        fleet.tamper.0 = |call| {
+            if let Call::Propose(_, Proposal::Batch(batch)) = call {
+                assert!(minicbor::to_vec(&*batch).unwrap().len() < 3 << 20);
+                assert!(batch.commands.iter().all(|it| !matches!(it, Command::Append(it) if it.0.len() > 200_000)));
+            }
+        };
+        let tokens = Vec::from_iter((0..length).map(TokenId));
+        let logprob = |it| Logprob { token: TokenId(it), value: -(it as f32) };
+        let logprobs = Vec::from_iter((0..length * each).map(logprob));
+        assert_eq!([0, 1].map(|it| fleet.open(it, a, BODY)), [Ok(0); 2]);
+        let run = fleet.client(0).begin_run(a.key, 0, 0).unwrap();
+        fleet.client(0).append(run, &tokens, &logprobs, Some(Finish::Length), 0);
+        assert_eq!(fleet.events_after(0, ms(10)).pop(), Some(committed(run, length + 1)));
+        assert!(fleet.read_all(1) == (tokens, logprobs));
+    }
+}
+
+#[test]
+fn a_run_that_finds_no_room_hears_so_and_a_later_one_has_it() {
+    let settings = Settings { room_bytes: 16 << 10, ..Settings::with_lease(LEASE) };
+    let (mut fleet, [old, young]) = (Fleet::sharded(1, settings), ["a", "b"].map(id));
+    assert_eq!([old, young].map(|it| fleet.open(0, it, BODY)), [Ok(0); 2]);
+    let [won, run] = [old, young].map(|it| fleet.write(0, it, 0, &[7; 4000]));
+    assert_eq!(fleet.events_after(0, ms(1)), [committed(won, 4000), Event::NoRoom { slot: 0, run }]);
+    fleet.cancel(1, old).unwrap();
+    let run = fleet.write(0, young, 0, &[7; 2000]);
+    assert_eq!(fleet.events_after(0, ms(1)).pop(), Some(committed(run, 2000)));
+}
+
+#[test]
+fn a_request_that_is_refused_at_its_first_commit_frees_its_id_at_once() {
+    for (is_withdrawn, result) in [(true, Ok(0)), (false, Err(Error::Conflict))] {
+        let (mut fleet, a) = (Fleet::new(3), id("a"));
+        fleet.serve(0, a);
+        if is_withdrawn {
+            fleet.client(0).withdraw(a.key);
+        }
+        fleet.close(0, a);
+        assert_eq!(fleet.open(1, a, OTHER_BODY), result);
+    }
+}
+
+#[test]
+fn a_second_open_of_a_hold_reads_the_length_after_it_was_made() {
+    let (mut fleet, a) = (Fleet::new(3), id("a"));
+    let run = fleet.serve(0, a).unwrap();
+    fleet.gateways[1].state = State::Deaf;
+    for token in [8, 9] {
+        fleet.append(0, run, token);
+        fleet.pass(ms(1));
+        let now = fleet.now;
+        fleet.client(1).open(now, a, with(BODY)).unwrap();
+        fleet.pass(ms(1));
+    }
+    fleet.gateways[1].state = State::Linked;
+    let events = fleet.events_after(1, seconds(1));
+    assert!(matches!(&events[..], [Event::Opened { summary, .. }] if summary.length == 3));
+}
