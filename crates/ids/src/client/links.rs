@@ -164,10 +164,6 @@ impl Links {
         })
     }
 
-    pub(super) fn is_near(&self, ordinal: usize) -> bool {
-        self.links[ordinal].as_ref().is_some_and(|it| it.is_near)
-    }
-
     /// Whether a majority of that table's replicas answer and have lately had a leader, or else a leader
     /// answers, which it does only while it hears a majority.
     pub(super) fn reaches_a_majority(&self, now: Duration, table: TableId) -> bool {

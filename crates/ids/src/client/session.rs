@@ -284,13 +284,13 @@ impl<T> Session<T> {
     }
 
     /// Pairs outcomes with their commands. Those that it has had before are skipped, and so are those
-    /// after a gap, which will come again. If they were not `is_queued`, their wait was for disks or distance.
+    /// after a gap, which will come again.
     pub(super) fn handle_outcomes(
         &mut self,
         now: Duration,
         first: u64,
         outcomes: Vec<Outcome>,
-        is_queued: bool,
+        commit_time: Duration,
     ) -> Vec<(Command, T, Outcome)> {
         let Some(known) = self.first.checked_sub(first) else { return Vec::new() };
         let outcomes = outcomes.into_iter().skip(known as usize);
@@ -298,7 +298,8 @@ impl<T> Session<T> {
         if count > 0 {
             let (.., submitted_at) = self.pending[count - 1];
             let wait = now.saturating_sub(submitted_at);
-            let queued_for = if is_queued { wait } else { Duration::ZERO };
+            // A command may wait for the entry before its own, even if the table has nothing else to do.
+            let queued_for = wait.saturating_sub(commit_time.saturating_mul(2));
             self.congestion.observe(now, self.pending.len() - self.appends, count, queued_for);
             self.cancels.observe(now, self.pending.range(..count).map(|(it, ..)| it), wait);
             self.lateness = match self.lateness {

@@ -115,12 +115,10 @@ impl ShardClient {
             Reply::Acquired(table) if own.is_none() => {
                 self.session = Some(Session::new(now, table));
             }
-            Reply::Applied { table, first, outcomes, is_behind } if Some(table) == own => {
-                // A replica that is slow to answer a heartbeat has a queue too, in its sockets.
-                let is_queued = is_behind || !self.links.is_near(ordinal);
+            Reply::Applied { table, first, outcomes, commit_time } if Some(table) == own => {
                 let Some(session) = &mut self.session else { return };
                 for (command, purpose, outcome) in
-                    session.handle_outcomes(now, first, outcomes, is_queued)
+                    session.handle_outcomes(now, first, outcomes, commit_time)
                 {
                     self.handle_outcome(now, &command, purpose, outcome);
                 }

@@ -6,7 +6,7 @@
 
 mod queue;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -52,8 +52,8 @@ pub struct Service {
     /// The number of each operator's order.
     operators: BTreeMap<CallerId, u64>,
     guesses_left: usize,
-    /// The second for which those are left.
-    second: u64,
+    /// As it was last told.
+    now: Duration,
     pub(crate) forecasts: Forecasts,
     pub(crate) planted: Planted,
     outputs: Vec<Output>,
@@ -66,6 +66,8 @@ struct Lead {
     /// Table time has been counted up to then. It starts at the election, after all earlier entries
     /// were written, so no time is counted twice.
     counted_until: Duration,
+    /// When it wrote each entry that it has yet to apply, and that one's `elapsed`, by which it is known.
+    unapplied: VecDeque<(Duration, Duration)>,
 }
 
 #[derive(Clone, Debug)]
@@ -86,7 +88,7 @@ impl Service {
             gateways: BTreeMap::new(),
             operators: BTreeMap::new(),
             guesses_left: GUESSES_PER_SECOND_MAX,
-            second: 0,
+            now: Duration::ZERO,
             forecasts: Forecasts::default(),
             planted: Planted::default(),
             outputs: Vec::new(),
@@ -107,7 +109,7 @@ impl Service {
     /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
     pub fn set_standing(&mut self, now: Duration, standing: Option<Standing>) {
         self.forecasts.pass_time(now);
-        if mem::replace(&mut self.second, now.as_secs()) != now.as_secs() {
+        if mem::replace(&mut self.now, now).as_secs() != now.as_secs() {
             self.guesses_left = GUESSES_PER_SECOND_MAX;
         }
         let earlier = mem::replace(&mut self.standing, standing);
@@ -115,7 +117,7 @@ impl Service {
             return;
         }
         let leads = standing.is_some_and(|it| it.leader == Leader::Me);
-        self.lead = leads.then(|| Lead { queue: Queue::default(), counted_until: now });
+        self.lead = leads.then(|| Lead { queue: Queue::default(), counted_until: now, unapplied: VecDeque::new(), });
         for link in self.gateways.values_mut() {
             if earlier.map(|it| it.table) != standing.map(|it| it.table) {
                 link.answers_below = 0;
@@ -143,7 +145,7 @@ impl Service {
                         .extend(told.map(|it| Notice::Gateway(it, Reply::Cancelled(id, made_at))));
                     self.guesses_left = self.guesses_left.saturating_sub(notices.len());
                 }
-                self.deliver(notices);
+                self.deliver(notices, Duration::ZERO);
             }
             Call::LookUp(keys) => {
                 let is_cancelled = |key| table.is_some_and(|it| it.is_cancelled(key));
@@ -191,7 +193,7 @@ impl Service {
                     let next = first + outcomes.len() as u64;
                     self.reply(
                         caller,
-                        Reply::Applied { table: id, first, outcomes, is_behind: false },
+                        Reply::Applied { table: id, first, outcomes, commit_time: Duration::ZERO },
                     );
                     if !skip_to(batch, next) {
                         return;
@@ -220,7 +222,7 @@ impl Service {
                 table.pass_on_cancel(id, Some(TableTime { table: table.id(), time }), &mut notices);
             }
         }
-        self.deliver(notices);
+        self.deliver(notices, Duration::ZERO);
     }
 
     /// Queues a proposal from a follower of the same table. It is dropped unless this replica leads.
@@ -238,7 +240,7 @@ impl Service {
 
     /// Returns the next entry for the log, if this replica leads and one is due.
     pub fn propose(&mut self, now: Duration) -> Option<Entry> {
-        let Lead { queue, counted_until } = self.lead.as_mut()?;
+        let Lead { queue, counted_until, unapplied } = self.lead.as_mut()?;
         let elapsed = now.saturating_sub(*counted_until);
         if !queue.is_ready() && elapsed < ENTRY_INTERVAL_MAX {
             return None;
@@ -246,8 +248,9 @@ impl Service {
         *counted_until += elapsed;
         let room_bytes = self.settings.room_bytes.min(self.disk_room_bytes);
         let (settings, proposals) = (Settings { room_bytes, ..self.settings }, queue.take());
-        let is_behind = !queue.is_empty();
-        Some(Entry { elapsed: elapsed.min(ELAPSED_MAX), settings, proposals, is_behind })
+        let elapsed = elapsed.min(ELAPSED_MAX);
+        unapplied.push_back((now, elapsed));
+        Some(Entry { elapsed, settings, proposals })
     }
 
     pub fn has_proposals(&self) -> bool {
@@ -261,14 +264,17 @@ impl Service {
 
     /// Applies a committed entry, and answers those who wait for it here.
     pub fn apply(&mut self, table: &mut Table, entry: Entry) -> Result<(), UnknownRules> {
+        let mut commit_time = Duration::ZERO;
         if let Some(lead) = &mut self.lead {
             entry.proposals.iter().for_each(|it| lead.queue.note_applied(it));
+            let own = lead.unapplied.pop_front_if(|it| it.1 == entry.elapsed);
+            commit_time = own.map_or(Duration::ZERO, |(at, _)| self.now.saturating_sub(at));
         }
         self.applied_rules = entry.settings.rules;
         let mut notices = Vec::new();
         table.planted = self.planted;
         table.apply(entry, &mut notices)?;
-        self.deliver(notices);
+        self.deliver(notices, commit_time);
         Ok(())
     }
 
@@ -276,14 +282,20 @@ impl Service {
         self.outputs.drain(..)
     }
 
-    fn deliver(&mut self, notices: Vec<Notice>) {
+    /// `commit_time` is that of the entry which has given the notices, if one has.
+    fn deliver(&mut self, notices: Vec<Notice>, commit_time: Duration) {
         for notice in notices {
             match notice {
                 Notice::Gateway(lease, reply) => {
-                    let Some(link) = self.gateways.get(&lease) else { continue };
-                    if !matches!(reply, Reply::Applied { first, .. } if first >= link.answers_below)
-                    {
+                    if let Some(link) = self.gateways.get(&lease) {
                         self.reply(link.caller, reply);
+                    }
+                }
+                Notice::Applied(lease, first, outcomes) => {
+                    if let Some(link) = self.gateways.get(&lease).filter(|it| first < it.answers_below)
+                        && let Some(Standing { table, .. }) = self.standing
+                    {
+                        self.reply(link.caller, Reply::Applied { table, first, outcomes, commit_time });
                     }
                 }
                 Notice::Operator(number, is_done) => {

@@ -100,10 +100,6 @@ impl Queue {
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
     /// Whether [`Self::take`] would give anything.
     pub(super) fn is_ready(&self) -> bool {
         !self.waiting.is_empty() && self.unapplied_commands < UNAPPLIED_COMMANDS_MAX

@@ -29,9 +29,6 @@ pub struct Entry {
     pub settings: Settings,
     #[n(2)]
     pub proposals: Vec<Proposal>,
-    /// Its leader had more proposals than it could take.
-    #[n(3)]
-    pub is_behind: bool,
 }
 
 impl Entry {

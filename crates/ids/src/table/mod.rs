@@ -86,6 +86,8 @@ struct Head {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Notice {
     Gateway(LeaseId, Reply),
+    /// The outcomes of a lease's commands, from that number on.
+    Applied(LeaseId, u64, Vec<Outcome>),
     /// An order's number, and whether it was carried out.
     Operator(u64, bool),
 }
@@ -122,7 +124,7 @@ impl Table {
         entry: Entry,
         notices: &mut Vec<Notice>,
     ) -> Result<(), UnknownRules> {
-        let Entry { elapsed, settings, proposals, is_behind } = entry.checked()?;
+        let Entry { elapsed, settings, proposals } = entry.checked()?;
         let now = self.head.now + elapsed;
         let earlier = mem::replace(&mut self.head.now, now);
         self.head.settings = settings;
@@ -134,7 +136,7 @@ impl Table {
                 Proposal::Acquire { lease, lessee } => {
                     notices.push(Notice::Gateway(lease, self.acquire(lease, lessee)));
                 }
-                Proposal::Batch(batch) => self.apply_batch(batch, is_behind, notices),
+                Proposal::Batch(batch) => self.apply_batch(batch, notices),
                 Proposal::Order(number, order) => {
                     let is_done = self.obey(order, notices);
                     notices.push(Notice::Operator(number, is_done));
@@ -144,7 +146,7 @@ impl Table {
         Ok(())
     }
 
-    fn apply_batch(&mut self, batch: Batch, is_behind: bool, notices: &mut Vec<Notice>) {
+    fn apply_batch(&mut self, batch: Batch, notices: &mut Vec<Notice>) {
         let (id, table, count) = (batch.lease, self.id, batch.commands.len());
         let Some(lease) = self.live_lease(id) else {
             return notices.push(Notice::Gateway(id, Reply::LeaseEnded(table)));
@@ -162,7 +164,7 @@ impl Table {
             lease.outcomes.push(outcome);
         }
         let (first, outcomes) = self.lease(id).outcomes.of(batch.first, count);
-        notices.push(Notice::Gateway(id, Reply::Applied { table, first, outcomes, is_behind }));
+        notices.push(Notice::Applied(id, first, outcomes));
     }
 
     fn execute(&mut self, lease: LeaseId, command: Command, notices: &mut Vec<Notice>) -> Outcome {

@@ -83,16 +83,6 @@ fn a_replica_that_catches_up_ends_no_later_request() {
     fleet.assert_a_new_request_is_unharmed();
 }
 
-#[test]
-fn a_cancel_ends_a_request_that_has_only_just_come_after_a_long_outage() {
-    let mut fleet = Fleet::new(3);
-    fleet.elect(None);
-    fleet.pass(seconds(40));
-    fleet.elect(Some(1));
-    fleet.serve(0, id("a"));
-    assert_eq!(fleet.cancel_a(1), Ok(()));
-}
-
 /// The table never had its open, so the ID is free though that gateway still has a hold.
 #[test]
 fn a_gateway_that_hears_of_a_cancel_late_does_not_make_it_anew() {

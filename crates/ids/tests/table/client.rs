@@ -270,7 +270,7 @@ fn a_replica_that_is_back_with_an_earlier_tables_disk_changes_nothing() {
     for reply in [
         Reply::Standing(Some(Standing { leader: Leader::Unknown, ..LEADING })),
         Reply::Acquired(table),
-        Reply::Applied { table, first: 0, outcomes, is_behind: false },
+        Reply::Applied { table, first: 0, outcomes, commit_time: ms(0) },
         Reply::Revoked { table, key: id("a").key, commands: 9 },
         Reply::LeaseEnded(table),
     ] {
@@ -285,7 +285,7 @@ fn a_leader_that_has_not_heard_from_every_replica_does_not_raise_the_rules() {
     let settings = Settings::with_lease(LEASE);
     let later = Settings { rules: settings.rules + 1, ..settings };
     let mut service = Service::new(later);
-    let entry = Entry { elapsed: ms(0), settings, proposals: Vec::new(), is_behind: false };
+    let entry = Entry { elapsed: ms(0), settings, proposals: Vec::new() };
     service.apply(&mut Table::new(LEADING.table), entry).unwrap();
     service.set_standing(ms(0), Some(LEADING));
     service.set_rules(later.rules, false);

@@ -142,7 +142,7 @@ fn confirming_opens_ids_only_if_no_gateway_was_lost() {
 #[test]
 fn an_entry_with_a_later_releases_rules_is_not_applied() {
     let settings = Settings { rules: u32::MAX, ..Settings::with_lease(LEASE) };
-    let entry = Entry { elapsed: ms(1), settings, proposals: Vec::new(), is_behind: false };
+    let entry = Entry { elapsed: ms(1), settings, proposals: Vec::new() };
     let applied = Service::new(settings).apply(&mut Table::new(TABLE), entry);
     assert_eq!(applied, Err(UnknownRules(u32::MAX)));
 }

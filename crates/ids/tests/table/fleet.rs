@@ -32,6 +32,8 @@ pub struct Fleet {
     /// An entry is applied this long after it was written.
     pub sync_time: Duration,
     pub commands_committed: u32,
+    /// Replicas that take no part for now.
+    pub rejoining: Range<usize>,
     /// A follower that applies nothing for now.
     pub lagging: Option<usize>,
     /// Each with the replica that has yet to apply it, and when that may.
@@ -106,6 +108,7 @@ impl Fleet {
             busy_until: now,
             sync_time: Duration::ZERO,
             commands_committed: 0,
+            rejoining: 0..0,
             lagging: None,
             unapplied: Vec::new(),
         };
@@ -146,6 +149,10 @@ impl Fleet {
 
     pub fn elect(&mut self, leader: Option<usize>) {
         (self.leader, self.terms) = (leader, self.terms + 1);
+        self.set_standings();
+    }
+
+    fn set_standings(&mut self) {
         for ordinal in 0..self.replicas.len() {
             let leader = match self.leader_of(ordinal) {
                 None => Leader::Unknown,
@@ -155,7 +162,7 @@ impl Fleet {
             let index = (ordinal / self.shard_of(ordinal).len()) as u16;
             let (shard, (service, table)) = (Shard { index, count: self.shards }, &mut self.replicas[ordinal]);
             let standing = Standing { table: table.id(), term: self.terms, leader, shard };
-            service.set_standing(self.now, Some(standing));
+            service.set_standing(self.now, Some(standing).filter(|_| !self.rejoining.contains(&ordinal)));
         }
     }
 
@@ -197,6 +204,7 @@ impl Fleet {
 
     /// Passes messages until there are none.
     pub fn settle(&mut self) {
+        self.set_standings();
         self.commit();
         while (0..self.gateways.len()).filter(|&it| self.run_gateway(it)).count() > 0 {
             self.commit();

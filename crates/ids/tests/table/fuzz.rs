@@ -84,7 +84,7 @@ impl Draws {
 fn apply_damaged(draws: &mut Draws, log: &mut Log, command: Command) {
     let batch = Batch { lease: lease(1), acknowledged: 0, first: log.next_of(1), commands: vec![command], sent_at: None };
     let proposals = vec![Proposal::Batch(batch)];
-    let entry = Entry { elapsed: Duration::ZERO, settings: log.settings, proposals, is_behind: false };
+    let entry = Entry { elapsed: Duration::ZERO, settings: log.settings, proposals };
     let mut bytes = minicbor::to_vec(entry).unwrap();
     let place = draws.below(bytes.len());
     bytes[place] = draws.below(256) as u8;

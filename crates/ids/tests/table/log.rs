@@ -136,7 +136,7 @@ impl Log {
     }
 
     pub fn apply(&mut self, elapsed: Duration, proposals: Vec<Proposal>) {
-        let entry = Entry { elapsed, settings: self.settings, proposals, is_behind: false };
+        let entry = Entry { elapsed, settings: self.settings, proposals };
         let entry = minicbor::decode(&minicbor::to_vec(entry).unwrap()).unwrap();
         self.service.apply(&mut self.table, entry).unwrap();
         for output in self.service.poll_outputs() {

@@ -98,7 +98,7 @@ fn an_election_is_waited_for_and_a_table_that_elects_nobody_is_not() {
 fn a_minority_with_no_leader_is_out_of_reach_at_once() {
     let mut fleet = Fleet::new(3);
     fleet.elect(None);
-    fleet.replica(1).0.set_standing(ms(0), None);
+    fleet.rejoining = 1..2;
     fleet.client(0).handle_link_down(ms(0), 0);
     fleet.gateways[0].is_cut_from = Some(0);
     assert_eq!(fleet.open(0, id("a"), BODY), Err(Error::TableSilent));

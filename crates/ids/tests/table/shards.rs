@@ -45,7 +45,7 @@ fn a_lookup_gathers_the_answers_of_all_shards() {
 #[test]
 fn a_shard_that_is_out_of_reach_refuses_only_its_own_ids_until_the_lease_there_runs_out() {
     let mut fleet = eight();
-    (9..12).for_each(|it| fleet.replica(it).0.set_standing(ms(0), None));
+    fleet.rejoining = 9..12;
     assert_eq!([3, 4].map(|it| fleet.open(0, id_in(it), BODY)), [Err(Error::TableSilent), Ok(0)]);
     assert_eq!(fleet.events_after(0, seconds(89)), []);
     assert_eq!(fleet.client(0).write_until(), Some(seconds(95)));

@@ -261,9 +261,9 @@ pub enum Reply {
         first: u64,
         #[n(2)]
         outcomes: Vec<Outcome>,
-        /// The leader had more commands than it could take, so gateways should open fewer IDs.
+        /// How long their entry took to commit, if this replica wrote it. The rest of their wait was in queues.
         #[n(3)]
-        is_behind: bool,
+        commit_time: Duration,
     },
     /// The lease has been released or retired, or has run out.
     #[n(3)]
