@@ -117,7 +117,11 @@ impl Service {
             return;
         }
         let leads = standing.is_some_and(|it| it.leader == Leader::Me);
-        self.lead = leads.then(|| Lead { queue: Queue::default(), counted_until: now, unapplied: VecDeque::new(), });
+        self.lead = leads.then(|| Lead {
+            queue: Queue::default(),
+            counted_until: now,
+            unapplied: VecDeque::new(),
+        });
         for link in self.gateways.values_mut() {
             if earlier.map(|it| it.table) != standing.map(|it| it.table) {
                 link.answers_below = 0;
@@ -249,7 +253,7 @@ impl Service {
         let room_bytes = self.settings.room_bytes.min(self.disk_room_bytes);
         let (settings, proposals) = (Settings { room_bytes, ..self.settings }, queue.take());
         let elapsed = elapsed.min(ELAPSED_MAX);
-        unapplied.push_back((now, elapsed));
+        unapplied.push_back((now.max(self.now), elapsed));
         Some(Entry { elapsed, settings, proposals })
     }
 
@@ -292,10 +296,14 @@ impl Service {
                     }
                 }
                 Notice::Applied(lease, first, outcomes) => {
-                    if let Some(link) = self.gateways.get(&lease).filter(|it| first < it.answers_below)
+                    if let Some(link) =
+                        self.gateways.get(&lease).filter(|it| first < it.answers_below)
                         && let Some(Standing { table, .. }) = self.standing
                     {
-                        self.reply(link.caller, Reply::Applied { table, first, outcomes, commit_time });
+                        self.reply(
+                            link.caller,
+                            Reply::Applied { table, first, outcomes, commit_time },
+                        );
                     }
                 }
                 Notice::Operator(number, is_done) => {

@@ -47,7 +47,6 @@ impl Fleet {
         fleet.gateways[0].state = State::Linked;
         fleet
     }
-
 }
 
 #[test]

@@ -3,11 +3,15 @@
 use baton_ids::Output;
 use baton_protocol::table::Outcome::{Done, Waiting};
 use baton_protocol::table::{
-    AnswerNumber, Append, Appends, Call, Command, Extras, Hint, Id, Outcome, Piece, Read, Rejection, Reply, StreamId, Summary,
+    AnswerNumber, Append, Appends, Call, Command, Extras, Hint, Id, Outcome, Piece, Read,
+    Rejection, Reply, StreamId, Summary,
 };
 use baton_protocol::{CallerId, Finish, NodeId};
 
-use crate::log::{Log, TABLE, WON, Write, appends, beginning, cancel, close, first, lost, next, open, opened, slot};
+use crate::log::{
+    Log, TABLE, WON, Write, appends, beginning, cancel, close, first, lost, next, open, opened,
+    slot,
+};
 use crate::{BODY, OTHER_BODY, id, seconds};
 
 /// Gateways 1 and 2 hold "a", which has no token yet.
@@ -83,7 +87,13 @@ fn only_a_holder_with_the_body_appends_and_none_after_a_cancel() {
 #[test]
 fn an_outcome_lists_only_the_appends_that_lost() {
     let (mut log, a) = held_twice();
-    let at = |position| Append { slot: slot(a), is_first: true, position, tokens: &[0; 4], ..Append::default() };
+    let at = |position| Append {
+        slot: slot(a),
+        is_first: true,
+        position,
+        tokens: &[0; 4],
+        ..Append::default()
+    };
     let rejected = Outcome::Appended(vec![(1, Rejection::Lost), (3, Rejection::Lost)]);
     log.check([(0, 1, appends(&[at(0), at(0), at(1), at(5)]), rejected)]);
     // Nothing may seem to have won that was not read.
@@ -96,7 +106,15 @@ fn a_summary_says_how_the_answer_began_and_who_writes_it() {
     let hint = Some(Hint { stream: StreamId(5), decode: NodeId(6), address: "decode:1".into() });
     let extras = Extras { beginning: Some(beginning(9)), hint: hint.clone(), finish: None };
     let (slot, tokens, extras) = (slot(a), &[0; 8][..], Some(Box::new(extras)));
-    let moved = Append { slot, is_first: true, position: 1, delivered: 3, tokens, extras, ..Append::default() };
+    let moved = Append {
+        slot,
+        is_first: true,
+        position: 1,
+        delivered: 3,
+        tokens,
+        extras,
+        ..Append::default()
+    };
     log.check([(1, 1, first(a, 0, &[1]).into(), WON), (1, 2, appends(&[moved]), WON)]);
     log.check([(3, 1, close(a, true), Done)]);
     let summary = Summary {
@@ -140,7 +158,14 @@ fn every_token_of_an_answer_has_as_many_logprobs() {
     let (mut log, a) = held_twice();
     let with_logprobs = |position, tokens, logprobs| {
         let logprobs = Some(logprobs);
-        appends(&[Append { slot: slot(a), is_first: true, position, tokens, logprobs, ..Append::default() }])
+        appends(&[Append {
+            slot: slot(a),
+            is_first: true,
+            position,
+            tokens,
+            logprobs,
+            ..Append::default()
+        }])
     };
     log.check([
         (0, 1, with_logprobs(0, &[1; 8], &[2; 24]), lost()),

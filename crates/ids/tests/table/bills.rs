@@ -52,7 +52,9 @@ fn it_is_given_to_another_if_that_one_dies_before_it_has_heard() {
 
 #[test]
 fn a_cancel_does_not_drop_it_and_a_close_does() {
-    for (gateway, command, left) in [(2, cancel(id("a")), vec![unbilled(2)]), (1, close(id("a"), true), vec![])] {
+    for (gateway, command, left) in
+        [(2, cancel(id("a")), vec![unbilled(2)]), (1, close(id("a"), true), vec![])]
+    {
         let mut log = streaming();
         log.run(gateway, command);
         log.run(3, Release(lease(1)));

@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use baton_ids::{
-    CancelId, Entry, Error, Event, LeaseLoss, LookupId, Service, Settings, Table,
-};
+use baton_ids::{CancelId, Entry, Error, Event, LeaseLoss, LookupId, Service, Settings, Table};
 use baton_protocol::TokenId;
 use baton_protocol::table::{Leader, Order, Outcome, Reply, Shard, Standing, TableId};
 
 use crate::fleet::{Fleet, State, revoked};
 use crate::{BODY, LEASE, OTHER_BODY, id, lease, ms, new_with, seconds, with};
 
-const LEADING: Standing = Standing { table: TableId(1), term: 1, leader: Leader::Me, shard: Shard::ONLY };
+const LEADING: Standing =
+    Standing { table: TableId(1), term: 1, leader: Leader::Me, shard: Shard::ONLY };
 
 #[test]
 fn a_cancel_at_one_gateway_ends_the_stream_at_another_and_bars_its_id() {
@@ -237,7 +236,6 @@ fn a_gateway_tells_the_table_all_before_it_releases_its_lease() {
     assert_eq!(fleet.open(1, served, OTHER_BODY), Err(Error::Conflict));
     assert_eq!(fleet.open(1, refused, BODY), Ok(0));
 }
-
 
 #[test]
 fn a_gateway_that_meets_another_table_stops_and_its_successor_is_restricted() {

@@ -147,14 +147,14 @@ fn an_entry_with_a_later_releases_rules_is_not_applied() {
     assert_eq!(applied, Err(UnknownRules(u32::MAX)));
 }
 
-
 #[test]
 fn commands_are_applied_once_and_in_order_however_often_they_are_sent() {
     let (mut log, a) = (Log::confirmed(), id("a"));
     let commands = [open(a, BODY), first(a, 0, &[7]).into(), open(a, BODY)];
     let outcomes = [opened(0), WON, opened(1)];
     let mut send = |acknowledged, first: u64, end| {
-        let (first, outcomes) = log.batch(1, acknowledged, first, commands[first as usize..end].to_vec())?;
+        let (first, outcomes) =
+            log.batch(1, acknowledged, first, commands[first as usize..end].to_vec())?;
         Some((first, Vec::from_iter(outcomes.into_iter().map(in_short))))
     };
     assert_eq!(send(0, 1, 3), None);

@@ -136,7 +136,8 @@ impl Fleet {
     /// Starts a gateway in that seat.
     pub fn start(&mut self, seat: usize) {
         self.starts += 1;
-        let mut client = Client::new(lease(self.starts), lessee(seat as u64), self.replicas.len(), self.shards);
+        let mut client =
+            Client::new(lease(self.starts), lessee(seat as u64), self.replicas.len(), self.shards);
         for (ordinal, (service, _)) in self.replicas.iter_mut().enumerate() {
             service.handle_hang_up(CallerId(seat as u64));
             client.handle_link_up(self.now, ordinal);
@@ -160,9 +161,13 @@ impl Fleet {
                 Some(_) => Leader::Other,
             };
             let index = (ordinal / self.shard_of(ordinal).len()) as u16;
-            let (shard, (service, table)) = (Shard { index, count: self.shards }, &mut self.replicas[ordinal]);
+            let (shard, (service, table)) =
+                (Shard { index, count: self.shards }, &mut self.replicas[ordinal]);
             let standing = Standing { table: table.id(), term: self.terms, leader, shard };
-            service.set_standing(self.now, Some(standing).filter(|_| !self.rejoining.contains(&ordinal)));
+            service.set_standing(
+                self.now,
+                Some(standing).filter(|_| !self.rejoining.contains(&ordinal)),
+            );
         }
     }
 
@@ -282,7 +287,7 @@ impl Fleet {
                 match output {
                     Output::Forward(it) => {
                         let leader = self.leader_of(ordinal).unwrap();
- self.replicas[leader].0.handle_forwarded(it);
+                        self.replicas[leader].0.handle_forwarded(it);
                     }
                     Output::Reply(CallerId(index), mut reply) => {
                         self.tamper.1(&mut reply);
@@ -343,10 +348,14 @@ impl Fleet {
     /// Opens a fresh ID, and commits its first token unless it is unlogged.
     #[track_caller]
     pub fn serve(&mut self, gateway: usize, id: Id) -> Option<RunId> {
-        let (now, opening) = (self.now, if id.unlogged.is_some() { new_with(BODY) } else { with(BODY) });
+        let (now, opening) =
+            (self.now, if id.unlogged.is_some() { new_with(BODY) } else { with(BODY) });
         self.client(gateway).open(now, id, opening).unwrap();
         let events = self.events_after(gateway, ms(0));
-        assert!(matches!(&events[..], [Event::Opened { summary, .. }] if summary.length == 0), "{events:?}");
+        assert!(
+            matches!(&events[..], [Event::Opened { summary, .. }] if summary.length == 0),
+            "{events:?}"
+        );
         let run = id.unlogged.is_none().then(|| self.write(gateway, id, 0, &[7]));
         let committed = run.map(|run| Event::Committed { slot: 0, run, length: 1 });
         assert_eq!(self.events_after(gateway, ms(150)), committed.as_slice());

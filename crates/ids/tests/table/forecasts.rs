@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use baton_ids::disk::MemoryDisk;
 use baton_ids::replica::{Action, Replica, Settings};
-use baton_protocol::table::{Call, LeaseId, Reply};
+use baton_protocol::table::{Call, LeaseId, Reply, TableId};
 use baton_protocol::{CallerId, Forecast, Tenant};
 
 struct Replicas {
     all: [Replica; 3],
+    disks: [MemoryDisk; 3],
     now: Duration,
 }
 
@@ -16,12 +18,14 @@ impl Replicas {
         let mut replies = Vec::new();
         for _ in 0..ticks {
             self.now += Duration::from_millis(10);
-            for action in
-                Vec::from_iter(self.all.iter_mut().flat_map(|it| it.poll_actions(self.now)))
-            {
-                match action {
-                    Action::Send(to, message) => self.all[to].handle_peer(self.now, message),
-                    Action::Reply(_, reply) => replies.push(reply),
+            for ordinal in 0..3 {
+                self.disks[ordinal].poll(self.now, &mut self.all[ordinal]).unwrap();
+                for action in Vec::from_iter(self.all[ordinal].poll_actions(self.now)) {
+                    match action {
+                        Action::Send(to, message) => self.all[to].handle_peer(self.now, message),
+                        Action::Reply(_, reply) => replies.push(reply),
+                        Action::Write(write) => self.disks[ordinal].submit(self.now, write),
+                    }
                 }
             }
         }
@@ -45,13 +49,18 @@ impl Replicas {
 
 #[test]
 fn a_dead_gateways_tokens_outlast_a_rolling_restart_of_the_replicas_and_not_their_minute() {
-    let start = |ordinal, seed| Replica::new(Settings::new(ordinal, 3), seed);
-    let mut replicas = Replicas { all: [0, 1, 2].map(|it| start(it, 1)), now: Duration::ZERO };
+    let start =
+        |disk: &mut MemoryDisk, ordinal, seed| disk.start(Settings::new(ordinal, 3), seed).unwrap();
+    let mut disks = [0, 1, 2].map(MemoryDisk::new);
+    let mut all = [0, 1, 2].map(|it| start(&mut disks[it], it, 1));
+    all.iter_mut().for_each(|it| it.found(TableId(1)));
+    let mut replicas = Replicas { all, disks, now: Duration::ZERO };
     replicas.run(100);
     replicas.report(1, 500);
     for ordinal in 0..3 {
         replicas.run(300);
-        replicas.all[ordinal] = start(ordinal, 2);
+        replicas.disks[ordinal].kill();
+        replicas.all[ordinal] = start(&mut replicas.disks[ordinal], ordinal, 2);
     }
     replicas.run(4500);
     assert_eq!(replicas.report(2, 0), Some(500));

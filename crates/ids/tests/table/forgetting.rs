@@ -121,7 +121,10 @@ fn a_large_table_is_copied_in_small_chunks_and_expires_in_small_steps() {
     }
     let assert_is_copied = |log: &Log| {
         assert!(log.chunks().iter().all(|it| it.len() < 300_000));
-        assert_eq!((log.copy().chunks(), log.copy().table.status()), (log.chunks(), log.table.status()));
+        assert_eq!(
+            (log.copy().chunks(), log.copy().table.status()),
+            (log.chunks(), log.table.status())
+        );
     };
     assert_is_copied(&log);
     let mut records = 50_000;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use baton_ids::{Entry, Output};
 use baton_protocol::table::{
-    Append, Batch, Call, Command, Extras, Hint, Id, Open, Order, Proposal, Read, Reply, Slot, StreamId,
+    Append, Batch, Call, Command, Extras, Hint, Id, Open, Order, Proposal, Read, Reply, Slot,
+    StreamId,
 };
 use baton_protocol::{CallerId, Finish, NodeId, RequestKey};
 
@@ -55,7 +56,12 @@ impl Draws {
         let (id, number) = (self.odd_id(), self.number());
         let slot = self.one_of(&[slot(id), Slot(0), Slot(Slot::COUNT), Slot(u32::MAX)]);
         match self.below(8) {
-            0 | 1 => Command::Open(Open { slot, tokens_max: number as u32, is_new: true, ..opening(id, BODY) }),
+            0 | 1 => Command::Open(Open {
+                slot,
+                tokens_max: number as u32,
+                is_new: true,
+                ..opening(id, BODY)
+            }),
             2 => Command::Close { slot, was_admitted: number == 0 },
             3 => Command::Cancel { id, number: Some(number), late_by: Some(self.time()) },
             4 => Command::Delivered { key: id.key, name: StreamId(1), tokens: number as u32 },
@@ -68,7 +74,10 @@ impl Draws {
         let (gateway, number) = (self.below(5) as u64, self.number());
         match self.below(5) {
             0 | 1 => Proposal::Acquire { lease: lease(gateway), lessee: lessee(number) },
-            2 => Proposal::Order(number, Order::Retire { lease: lease(gateway), renewed_at: self.time() }),
+            2 => Proposal::Order(
+                number,
+                Order::Retire { lease: lease(gateway), renewed_at: self.time() },
+            ),
             _ => Proposal::Batch(Batch {
                 lease: lease(gateway),
                 acknowledged: self.number(),
@@ -82,7 +91,13 @@ impl Draws {
 
 /// Applies an entry whose bytes have been changed, if they still decode.
 fn apply_damaged(draws: &mut Draws, log: &mut Log, command: Command) {
-    let batch = Batch { lease: lease(1), acknowledged: 0, first: log.next_of(1), commands: vec![command], sent_at: None };
+    let batch = Batch {
+        lease: lease(1),
+        acknowledged: 0,
+        first: log.next_of(1),
+        commands: vec![command],
+        sent_at: None,
+    };
     let proposals = vec![Proposal::Batch(batch)];
     let entry = Entry { elapsed: Duration::ZERO, settings: log.settings, proposals };
     let mut bytes = minicbor::to_vec(entry).unwrap();
@@ -123,9 +138,17 @@ fn no_entry_makes_the_table_panic_or_leak_its_room() {
             log.pass(seconds(draws.elapsed()));
         }
         let copy = log.copy_by(draws.one_of(&[100, 10_000]));
-        assert_eq!((copy.table.status(), copy.chunks()), (log.table.status(), log.chunks()), "seed {seed}");
+        assert_eq!(
+            (copy.table.status(), copy.chunks()),
+            (log.table.status(), log.chunks()),
+            "seed {seed}"
+        );
         (0..4).for_each(|_| log.pass(Duration::MAX));
         let status = log.table.status();
-        assert_eq!((status.records, status.tombstones, status.used_bytes), (0, 0, 0), "seed {seed}");
+        assert_eq!(
+            (status.records, status.tombstones, status.used_bytes),
+            (0, 0, 0),
+            "seed {seed}"
+        );
     }
 }

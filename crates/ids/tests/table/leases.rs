@@ -162,7 +162,11 @@ impl World {
         let (now, id) = (self.fleet.now, self.id);
         match step {
             Step::Request(gateway) => {
-                match self.fleet.client(gateway).open(now, id, Opening { is_new: self.is_secret, ..with(BODY) }) {
+                match self.fleet.client(gateway).open(
+                    now,
+                    id,
+                    Opening { is_new: self.is_secret, ..with(BODY) },
+                ) {
                     Ok(()) => self.requests[gateway] = Request::Opening,
                     Err(_) => self.is_secret = false,
                 }
@@ -249,7 +253,8 @@ impl World {
         match (event, self.requests[gateway]) {
             (Event::Opened { summary, .. }, Request::Opening) => {
                 self.streams += 1;
-                let answer = summary.beginning.as_ref().map_or(StreamId(self.streams), |it| it.name);
+                let answer =
+                    summary.beginning.as_ref().map_or(StreamId(self.streams), |it| it.name);
                 if summary.length > 0 || self.id.unlogged.is_some() {
                     return self.serve(gateway, answer);
                 }
@@ -259,7 +264,9 @@ impl World {
                     self.requests[gateway] = Request::Appending(answer);
                 }
             }
-            (Event::Committed { .. }, Request::Appending(answer)) => return self.serve(gateway, answer),
+            (Event::Committed { .. }, Request::Appending(answer)) => {
+                return self.serve(gateway, answer);
+            }
             (Event::Lost { .. } | Event::Refused { .. } | Event::Revoked { .. }, _) => {
                 self.close(gateway);
             }

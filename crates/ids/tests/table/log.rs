@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use baton_ids::{Cursor, Entry, Output, Service, Settings, Table};
 use baton_protocol::table::{
-    Append, Appends, Batch, Beginning, Call, Command, Extras, Id, Leader, Open, Order, Outcome, Proposal,
-    Rejection, Renewal, Reply, Shard, Slot, Standing, StreamId, Summary, TableId,
+    Append, Appends, Batch, Beginning, Call, Command, Extras, Id, Leader, Open, Order, Outcome,
+    Proposal, Rejection, Renewal, Reply, Shard, Slot, Standing, StreamId, Summary, TableId,
 };
 use baton_protocol::{BodyDigest, CallerId, Class, Finish, TokenId, packed};
 
@@ -31,7 +31,8 @@ impl Log {
     pub fn new() -> Self {
         let settings = Settings::with_lease(LEASE);
         let mut service = Service::new(settings);
-        let standing = Standing { table: TABLE, term: 1, leader: Leader::Other, shard: Shard::ONLY };
+        let standing =
+            Standing { table: TABLE, term: 1, leader: Leader::Other, shard: Shard::ONLY };
         service.set_standing(Duration::ZERO, Some(standing));
         let (next, told) = (BTreeMap::new(), Vec::new());
         let mut log = Self { table: Table::new(TABLE), settings, service, next, told };
@@ -89,10 +90,7 @@ impl Log {
         self.service.handle_call(CallerId(gateway), Call::Hello(lease(gateway)), None);
         self.service.poll_outputs().for_each(drop);
         let (lease, lessee) = (lease(gateway), lessee(seat));
-        self.propose(
-            gateway,
-            Proposal::Acquire { lease, lessee },
-        );
+        self.propose(gateway, Proposal::Acquire { lease, lessee });
     }
 
     pub fn order(&mut self, order: Order) -> bool {
@@ -253,7 +251,16 @@ impl From<Write> for Command {
         let extras = Some(Box::new(Extras { beginning, hint: None, finish }));
         let extras = extras.filter(|it| **it != Extras::default());
         let tokens = &packed::pack(&Vec::from_iter(tokens.into_iter().map(TokenId)));
-        appends(&[Append { slot, run, is_first, position, delivered, tokens, logprobs: None, extras }])
+        appends(&[Append {
+            slot,
+            run,
+            is_first,
+            position,
+            delivered,
+            tokens,
+            logprobs: None,
+            extras,
+        }])
     }
 }
 

@@ -79,7 +79,8 @@ fn answers_past_their_minute_make_room_and_the_finished_go_first() {
     log.serve(recent, Some(Finish::Stop));
     let mut tighter = log.clone();
     tighter.settings.room_bytes = 2 * log.table.used_bytes() - 16;
-    tighter.check([(0, 1, open(finished, BODY), Expired), (0, 1, open(unfinished, BODY), opened(1))]);
+    tighter
+        .check([(0, 1, open(finished, BODY), Expired), (0, 1, open(unfinished, BODY), opened(1))]);
     fill(&mut log, TENANT, 256);
     log.check([(0, 1, open(unfinished, BODY), Expired), (0, 1, open(recent, BODY), opened(1))]);
 }
@@ -118,7 +119,12 @@ fn a_log_with_no_room_pauses_and_the_oldest_may_always_grow() {
         (1, 2, first(young, length + 1, &long).into(), WON),
         (0, 1, next(old, 3 * length, &[7]).into(), WON),
         (0, 2, next(young, 2 * length + 1, &[7]).into(), no_room()),
-        (0, 2, Write { finish: Some(Finish::Length), ..next(young, 2 * length + 1, &[]) }.into(), WON),
+        (
+            0,
+            2,
+            Write { finish: Some(Finish::Length), ..next(young, 2 * length + 1, &[]) }.into(),
+            WON,
+        ),
     ]);
 }
 
@@ -142,7 +148,8 @@ fn only_cancels_of_unknown_ids_are_limited() {
 fn cancels_have_room_in_a_full_table_and_do_not_take_it_past_its_size() {
     let mut log = small();
     (1..=255).for_each(|it| _ = fill(&mut log, Tenant([it; 16]), 256));
-    let count = (0..1000).filter(|it| log.run(1, cancel(id(&format!("x{it}")))) == Some(Done)).count();
+    let count =
+        (0..1000).filter(|it| log.run(1, cancel(id(&format!("x{it}")))) == Some(Done)).count();
     assert!((300..1000).contains(&count) && log.table.used_bytes() <= ROOM);
 }
 
@@ -154,5 +161,8 @@ fn every_replica_refuses_by_the_room_that_the_leaders_entry_names() {
     fleet.replica(0).0.set_disk_room(4000);
     assert_eq!(fleet.open(0, id("b"), BODY), Err(Error::NoRoom));
     fleet.pass(ms(100));
-    assert_eq!([1, 2].map(|it| fleet.replica(it).1.status()), [(); 2].map(|()| fleet.table().status()));
+    assert_eq!(
+        [1, 2].map(|it| fleet.replica(it).1.status()),
+        [(); 2].map(|()| fleet.table().status())
+    );
 }

@@ -26,7 +26,9 @@ impl Fleet {
         loop {
             let now = self.now;
             self.client(gateway).read(now, id("a").key, all.0.len() as u32);
-            let Some(Event::Read { tokens, logprobs, .. }) = self.events_after(gateway, ms(0)).pop() else {
+            let Some(Event::Read { tokens, logprobs, .. }) =
+                self.events_after(gateway, ms(0)).pop()
+            else {
                 panic!("the read had no reply");
             };
             if tokens.is_empty() {
@@ -77,7 +79,10 @@ fn an_append_whose_outcome_was_lost_is_not_applied_twice() {
     };
     assert_eq!(fleet.events_after(0, ms(500)), []);
     fleet.tamper.1 = |_| {};
-    assert_eq!((fleet.events_after(0, ms(500)), fleet.tokens()), (vec![committed(run, 2)], vec![7, 8]));
+    assert_eq!(
+        (fleet.events_after(0, ms(500)), fleet.tokens()),
+        (vec![committed(run, 2)], vec![7, 8])
+    );
 }
 
 #[test]
@@ -130,7 +135,12 @@ fn the_longest_answer_is_written_and_read_in_pieces_with_its_logprobs() {
         fleet.tamper.0 = |call| {
             if let Call::Propose(_, Proposal::Batch(batch)) = call {
                 assert!(minicbor::to_vec(&*batch).unwrap().len() < 3 << 20);
-                assert!(batch.commands.iter().all(|it| !matches!(it, Command::Append(it) if it.0.len() > 200_000)));
+                assert!(
+                    batch
+                        .commands
+                        .iter()
+                        .all(|it| !matches!(it, Command::Append(it) if it.0.len() > 200_000))
+                );
             }
         };
         let tokens = Vec::from_iter((0..length).map(TokenId));
@@ -150,7 +160,10 @@ fn a_run_that_finds_no_room_hears_so_and_a_later_one_has_it() {
     let (mut fleet, [old, young]) = (Fleet::sharded(1, settings), ["a", "b"].map(id));
     assert_eq!([old, young].map(|it| fleet.open(0, it, BODY)), [Ok(0); 2]);
     let [won, run] = [old, young].map(|it| fleet.write(0, it, 0, &[7; 4000]));
-    assert_eq!(fleet.events_after(0, ms(1)), [committed(won, 4000), Event::NoRoom { slot: 0, run }]);
+    assert_eq!(
+        fleet.events_after(0, ms(1)),
+        [committed(won, 4000), Event::NoRoom { slot: 0, run }]
+    );
     fleet.cancel(1, old).unwrap();
     let run = fleet.write(0, young, 0, &[7; 2000]);
     assert_eq!(fleet.events_after(0, ms(1)).pop(), Some(committed(run, 2000)));

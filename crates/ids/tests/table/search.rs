@@ -35,8 +35,15 @@ enum Gateway {
     /// With what it knows to be committed.
     Following(Text),
     /// With how much of its text it knows to be committed, and its run's number and start.
-    Writing { text: Text, committed: usize, run: u32, start: usize },
-    Gone { has_hold: bool },
+    Writing {
+        text: Text,
+        committed: usize,
+        run: u32,
+        start: usize,
+    },
+    Gone {
+        has_hold: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -108,7 +115,11 @@ impl Tables {
                 let (position, is_ending) = (text.len() - 1, text.ends_with(&[ENDING]));
                 let tokens = if is_ending { &[][..] } else { &text[position..] };
                 let finish = is_ending.then_some(Finish::Stop);
-                run(gateway, Write { run: number, is_first, finish, ..first(a, position as u32, tokens) }.into())
+                run(
+                    gateway,
+                    Write { run: number, is_first, finish, ..first(a, position as u32, tokens) }
+                        .into(),
+                )
             }
             Change::Expire => {
                 log.pass(seconds(1800));
@@ -141,16 +152,26 @@ impl World {
                 return steps.extend(has_hold.then_some(Step::Change(Change::Close(gateway))));
             }
             Gateway::Following(text) => {
-                let reads = (text.len() + 1..=log.len()).map(|end| [text, &log[text.len()..end]].concat());
+                let reads =
+                    (text.len() + 1..=log.len()).map(|end| [text, &log[text.len()..end]].concat());
                 steps.extend(reads.map(|it| turn_into(Gateway::Following(it))));
-                steps.extend((state.runs < self.runs_max && may_grow(text)).then_some(Step::BeginRun(gateway)));
+                steps.extend(
+                    (state.runs < self.runs_max && may_grow(text))
+                        .then_some(Step::BeginRun(gateway)),
+                );
                 text.clone()
             }
             &Gateway::Writing { ref text, committed, run, start } => {
                 let heard = state.outcomes.iter().filter(|it| it.0 == run && it.1 > committed);
-                let writing = |committed| Gateway::Writing { text: text.clone(), committed, run, start };
+                let writing =
+                    |committed| Gateway::Writing { text: text.clone(), committed, run, start };
                 steps.extend(heard.map(|it| turn_into(writing(it.1))));
-                steps.extend([run, ENDING].map(|it| Step::Draw(gateway, it)).into_iter().filter(|_| may_grow(text)));
+                steps.extend(
+                    [run, ENDING]
+                        .map(|it| Step::Draw(gateway, it))
+                        .into_iter()
+                        .filter(|_| may_grow(text)),
+                );
                 steps.push(turn_into(Gateway::Following(text[..committed].to_vec())));
                 text[..committed].to_vec()
             }
@@ -204,8 +225,12 @@ impl Model for World {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         (0..GATEWAYS).for_each(|it| self.steps_of(state, it, steps));
         steps.extend(state.appends.iter().cloned().map(Change::Append).map(Step::Change));
-        let is_unheld = |it: &Gateway| matches!(it, Gateway::Idle | Gateway::Gone { has_hold: false });
-        if !state.is_cancelled && state.gateways.iter().all(is_unheld) && !self.text(state).is_empty() {
+        let is_unheld =
+            |it: &Gateway| matches!(it, Gateway::Idle | Gateway::Gone { has_hold: false });
+        if !state.is_cancelled
+            && state.gateways.iter().all(is_unheld)
+            && !self.text(state).is_empty()
+        {
             steps.push(Step::Change(Change::Expire));
         }
         steps.extend((!state.is_confirmed).then_some(Step::Change(Change::Cancel)));
@@ -223,7 +248,9 @@ impl Model for World {
                 state.gateways[gateway] = Gateway::Writing { text, committed, run, start };
             }
             Step::Draw(gateway, token) => {
-                let Gateway::Writing { text, run, start, .. } = &mut state.gateways[gateway] else { return None };
+                let Gateway::Writing { text, run, start, .. } = &mut state.gateways[gateway] else {
+                    return None;
+                };
                 text.push(token);
                 let is_first = text.len() == *start + 1;
                 state.appends.insert(Append { gateway, run: *run, is_first, text: text.clone() });
@@ -231,8 +258,12 @@ impl Model for World {
             Step::Deliver(text) => {
                 state.breach = match () {
                     () if state.is_confirmed => Some("a token after the 200"),
-                    () if text.iter().zip(&state.delivered).any(|(a, b)| a != b) => Some("a second text"),
-                    () if !state.is_cancelled && !self.text(&state).starts_with(&text) => Some("a lost token"),
+                    () if text.iter().zip(&state.delivered).any(|(a, b)| a != b) => {
+                        Some("a second text")
+                    }
+                    () if !state.is_cancelled && !self.text(&state).starts_with(&text) => {
+                        Some("a lost token")
+                    }
                     () => None,
                 };
                 state.delivered = state.delivered.max(text);
@@ -250,7 +281,8 @@ impl Model for World {
 fn search(log: Log, length_max: usize, runs_max: u32) -> Result<usize, &'static str> {
     let mut tables = Tables::default();
     tables.add(log);
-    let checker = World { tables: Mutex::new(tables), length_max, runs_max }.checker().spawn_bfs().join();
+    let checker =
+        World { tables: Mutex::new(tables), length_max, runs_max }.checker().spawn_bfs().join();
     match checker.discoveries().into_values().next() {
         Some(path) => Err(path.last_state().breach.unwrap()),
         None => Ok(checker.unique_state_count()),

@@ -85,7 +85,8 @@ fn one_shard_holds_50_000_of_one_tenants_streams_that_have_no_max_tokens() {
     }
     let events = fleet.events_after(0, ms(10));
     assert_eq!(events.iter().filter(|it| matches!(it, Event::Opened { .. })).count(), ids.len());
-    let runs = Vec::from_iter(ids.iter().map(|it| fleet.client(0).begin_run(it.key, 0, 0).unwrap()));
+    let runs =
+        Vec::from_iter(ids.iter().map(|it| fleet.client(0).begin_run(it.key, 0, 0).unwrap()));
     for step in 0..20 {
         let finish = (step == 19).then_some(Finish::Stop);
         for (token, &run) in (step..).zip(&runs) {

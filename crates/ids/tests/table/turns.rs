@@ -13,7 +13,8 @@ use crate::{BODY, OTHER_TENANT, id, ms, with};
 type Ask = fn(&mut Client, Duration, Id, u64);
 
 const OPEN: Ask = |client, now, id, _| _ = client.open(now, id, with(BODY));
-const RESUME: Ask = |client, now, id, _| _ = client.open(now, id, Opening { is_resume: true, ..with(BODY) });
+const RESUME: Ask =
+    |client, now, id, _| _ = client.open(now, id, Opening { is_resume: true, ..with(BODY) });
 const CANCEL: Ask = |client, now, id, number| client.cancel(now, CancelId(number), id);
 
 const GATEWAYS: usize = 20;
@@ -43,7 +44,8 @@ fn failures_beside(flood: Ask, ask: Ask, id_of: fn(&str) -> Id) -> usize {
             for event in std::mem::take(&mut fleet.gateways[gateway].events) {
                 match event {
                     Event::Opened { key, .. } => {
-                        served += usize::from(keys.get(&key).is_some_and(|&at| now <= at + ms(120)));
+                        served +=
+                            usize::from(keys.get(&key).is_some_and(|&at| now <= at + ms(120)));
                         fleet.client(gateway).close(now, key);
                     }
                     Event::CancelDone { id, result, .. } => {
