@@ -358,12 +358,14 @@ fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
     pauses.into_iter().flatten()
 }
 
-/// The checker knows of no other body, so it takes a conflict for a refused retry. Nor does it know that
+/// The checker knows of no other body, so it takes a conflict for a refused retry, as it does any
+/// `expired`. Nor does it know that
 /// an ID may have a new answer after a cancel's minute.
 fn without_clashes(record: &Record, rivals: &[&Record]) -> Record {
     let (with_its_id, mut whole) = ([rivals, &[record]].concat(), record.clone());
     for connection in &mut whole.connections {
-        if !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
+        let may_clash = !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict);
+        if may_clash || connection.outcome == Outcome::Error(ErrorCode::Expired) {
             connection.outcome = Outcome::Error(ErrorCode::Other);
         }
         let is_another_reading =

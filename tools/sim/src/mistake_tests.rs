@@ -2,12 +2,19 @@
 //! it, and in the seeds.
 
 use std::panic;
+use std::time::Duration;
+
+use baton_gateway::Mistake as InGateway;
+use baton_ids::RuleMistake;
+use baton_ids::replica::Mistake as InReplica;
 
 use crate::cancel_tests::SECOND;
-use crate::faults::{Fault, Harm};
-use crate::setup::{Engine, Mistake};
-use crate::table_tests::cancels_at_a_new_table_while_their_holder_is_cut_off;
-use crate::{SAMPLING_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM, ZONE_SEEDS_FROM};
+use crate::faults::{DiskLoss, Fault, Harm};
+use crate::setup::Mistake;
+use crate::{DISK_SEEDS, SAMPLING_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM};
+
+const UNSAFE_TOKEN: &str = "was not on a majority of the disks";
+const LOST_COMMIT: &str = "lacks committed entries";
 
 /// Any change to the nodes changes which seeds catch a mistake. A search ends at the first that does,
 /// and may go so far that only a lost ability to catch it can fail it.
@@ -40,30 +47,50 @@ fn with_no_lease_check_a_gateway_that_is_cut_off_streams_on_and_the_judge_finds_
     scenario.with(2000..20_000, harm).must_catch(Mistake::NoLeaseCheck, "outlasted its cancel");
 }
 
-/// One follower falls behind. The other restarts, and the leader stops just as the first is back.
-#[test]
-fn an_empty_replicas_early_vote_elects_one_that_is_behind_and_the_judge_finds_that() {
+/// One follower falls behind. The other loses its disk, and the leader stops just as the first is back.
+fn with_only_the_leader_ahead(loss: DiskLoss) -> Scenario {
     let calm = Scenario::roomy(3, 2).busy(500..2000);
     let [leader, restarted, behind] = [0, 1, 2].map(|it| calm.replica(it));
     let (one, other) = ([leader, restarted].into(), [behind].into());
     calm.at_leader(1000..1500, Harm::Reject { one, other })
         .at_leader(1490..3500, Harm::Freeze(leader))
-        .at_leader(1495..1500, Harm::Kill(restarted))
-        .must_catch(Mistake::EarlyVote, "lacks committed entries");
+        .at_leader(1495..1500, Harm::LoseDisk(restarted, loss))
 }
 
 #[test]
-fn with_no_restrictions_it_confirms_them_and_the_judge_finds_that_false() {
-    cancels_at_a_new_table_while_their_holder_is_cut_off()
-        .must_catch(Mistake::NoRestrictions, "outlasted its cancel");
+fn a_replica_that_trusts_an_old_disk_elects_one_that_is_behind_and_the_judge_finds_that() {
+    let old = DiskLoss::Old { copied_at: Duration::from_millis(900) };
+    for mistake in [InReplica::PlainRaft, InReplica::TrustAnyProof] {
+        with_only_the_leader_ahead(old).must_catch(Mistake::Replica(mistake), LOST_COMMIT);
+    }
+}
+
+/// The first needs no fault: the ledger knows what has been synced.
+#[test]
+fn with_no_sync_a_power_cut_loses_what_was_delivered_and_the_judge_finds_that() {
+    let (calm, mistake) =
+        (Scenario::roomy(3, 2).streaming(SECOND, 500..510, 5, None), Mistake::Replica(InReplica::NoSync));
+    calm.must_catch(mistake, UNSAFE_TOKEN);
+    calm.cutting_power(3000..4000).must_catch(mistake, LOST_COMMIT);
 }
 
 #[test]
-fn with_no_swap_two_duplicates_draw_two_samples_and_the_judge_finds_that() {
-    let mut scenario =
-        Scenario::roomy(3, 2).streaming(SECOND, 500..501, 1, None).duplicated_after(1);
-    scenario.setup.engine = Engine::Vllm;
-    scenario.must_catch(Mistake::NoSwap, "two answers");
+fn a_token_that_is_delivered_before_its_commit_is_found_with_no_fault() {
+    let calm = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 1, None);
+    calm.must_catch(Mistake::Gateway(InGateway::DeliverBeforeCommit), UNSAFE_TOKEN);
+}
+
+#[test]
+fn a_gateway_that_ignores_a_lost_append_gives_duplicates_two_texts_and_the_judge_finds_that() {
+    let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..510, 1, None).duplicated_after(1);
+    scenario.must_catch(Mistake::Gateway(InGateway::TakeAnyRunsOutcome), "two answers");
+}
+
+#[test]
+fn with_no_tombstone_a_late_retry_gets_a_second_text_and_the_judge_finds_that() {
+    let mut scenario = Scenario::roomy(3, 2).asking(500..501, None).duplicated_after(70_000);
+    scenario.setup.table.keep_answers = Duration::from_mins(1);
+    scenario.must_catch(Mistake::Table(RuleMistake::NoTombstone), "two answers");
 }
 
 /// Some seed must have a problem with those words, and none without the mistake. To save time, only
@@ -98,43 +125,35 @@ fn with_no_lease_check_a_stream_goes_on_after_its_cancel() {
 }
 
 #[test]
-fn with_votes_before_catching_up_a_committed_entry_is_lost() {
-    assert_is_caught(Mistake::EarlyVote, TABLE_SEEDS_FROM, |_, _| true, "lacks committed entries");
+fn with_a_mistake_in_rejoining_a_committed_entry_is_lost() {
+    let loses_a_disk = |_: &Scenario, it: &Fault| matches!(it.harm.unaimed(), Harm::LoseDisk(..));
+    for mistake in [InReplica::PlainRaft, InReplica::TrustAnyProof, InReplica::CountItself, InReplica::VoteForAnyLog] {
+        assert_is_caught(Mistake::Replica(mistake), DISK_SEEDS.start, loses_a_disk, LOST_COMMIT);
+    }
 }
 
 #[test]
-fn with_no_restrictions_a_new_table_confirms_a_cancel_falsely() {
-    let hides_a_gateway_from_a_new_table = |scenario: &Scenario, fault: &Fault| {
-        let replicas = Vec::from_iter(scenario.setup.replicas());
-        let is_loss = |it: &&Fault| {
-            matches!(&it.harm, Harm::Kill(id) | Harm::Lose(id) if replicas.contains(id))
-                && fault.during.contains(&it.during.end)
-        };
-        matches!(fault.harm, Harm::Partition { .. } | Harm::Reject { .. } | Harm::Freeze(_))
-            && 2 * scenario.faults.iter().filter(is_loss).count() > replicas.len()
-    };
-    assert_is_caught(
-        Mistake::NoRestrictions,
-        TABLE_SEEDS_FROM,
-        hides_a_gateway_from_a_new_table,
-        "outlasted its cancel",
-    );
+fn with_no_sync_a_delivered_token_is_on_no_disk() {
+    assert_is_caught(Mistake::Replica(InReplica::NoSync), DISK_SEEDS.start, |_, _| true, UNSAFE_TOKEN);
 }
 
 #[test]
-fn with_no_swap_one_id_has_two_answers() {
-    assert_is_caught(Mistake::NoSwap, SAMPLING_SEEDS_FROM, |_, _| true, "two answers");
+fn with_a_mistake_in_a_gateway_an_answer_is_not_the_tables() {
+    for (mistake, words) in [
+        (InGateway::DeliverBeforeCommit, UNSAFE_TOKEN),
+        (InGateway::TakeAnyRunsOutcome, "two answers"),
+        (InGateway::KeepTailAfterLoss, "two answers"),
+        (InGateway::AdoptUnchecked, "spliced"),
+    ] {
+        assert_is_caught(Mistake::Gateway(mistake), SAMPLING_SEEDS_FROM, |_, _| true, words);
+    }
 }
 
 #[test]
-fn with_no_swap_of_holders_a_zone_that_is_cut_off_gives_a_second_answer() {
-    let cuts_a_sampling_fleet = |scenario: &Scenario, fault: &Fault| {
-        scenario.setup.engine == Engine::Vllm && fault.sides().is_some()
-    };
-    assert_is_caught(
-        Mistake::NoSwapOfHolders,
-        ZONE_SEEDS_FROM,
-        cuts_a_sampling_fleet,
-        "two answers",
-    );
+fn with_a_mistake_in_the_rule_an_answer_is_spliced_or_has_two_ends() {
+    for (mistake, words) in [
+        (RuleMistake::CheckOnlyThePosition, "an answer was spliced"),
+    ] {
+        assert_is_caught(Mistake::Table(mistake), SAMPLING_SEEDS_FROM, |_, _| true, words);
+    }
 }

@@ -63,7 +63,7 @@ impl Setup {
         during: &Range<Duration>,
     ) -> Vec<Fault> {
         // One partition for them all, since every frame is held against every partition.
-        let to = &self.machines().collect() - machines;
+        let to = &BTreeSet::from_iter(self.machines()) - machines;
         let silence = Harm::Partition { from: machines.clone(), to, both_ways: true };
         let gateways = machines.iter().copied().filter(|&it| self.is_gateway(it));
         let harms = [silence].into_iter().chain(gateways.map(Harm::CutFromList));
