@@ -178,10 +178,13 @@ impl From<baton_ids::Error> for Error {
             Conflict => Self::OTHER_BODY,
             Expired => Self::EXPIRED,
             Stopping => Self::STOPPING,
-            NoRoom | TableSlow | TooManyCancels => Code::Busy.saying(error.to_string()),
-            TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent | WasPaused => {
-                Code::Unavailable.saying(error.to_string())
-            }
+            NoRoom | TooManyCancels => Code::Busy.saying(error.to_string()),
+            TableSilent
+            | TableSlow
+            | TableRefusesIds
+            | TableConfirmsNoCancel
+            | GatewaySilent
+            | WasPaused => Code::Unavailable.saying(error.to_string()),
         }
     }
 }

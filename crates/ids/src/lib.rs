@@ -23,14 +23,10 @@ pub mod testing;
 
 use std::time::Duration;
 
-pub use client::{
-    Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Opening, RunId,
-};
+pub use client::{Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Opening, RunId};
 pub use forecasts::Forecasts;
 pub use service::{Output, Service};
-pub use table::{
-    Chunk, Cursor, Entry, RuleMistake, Settings, Table, UnknownRules,
-};
+pub use table::{Chunk, Cursor, Entry, RuleMistake, Settings, Table, UnknownRules};
 
 /// For how long an ID is known at least: a minute, and a little for the reply to reach the client.
 pub const MEMORY: Duration = Duration::from_secs(61);

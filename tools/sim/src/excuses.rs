@@ -256,6 +256,7 @@ mod tests {
 
     use super::*;
     use crate::cancel_tests::{FIRST, SECOND};
+    use crate::setup::Engine;
 
     /// The zone of the first gateway has the only workers. From 2 s on, that gateway's zone is an island.
     fn stream_on_an_island(gateway: ProcessId, seconds: u64) -> Scenario {

@@ -73,6 +73,10 @@ impl Scenario {
         let mut problems = world.await_idle();
         world.run_until(healed_at + RECOVERY);
         problems.extend(world.await_table());
+        if self.setup.table.disk_bytes.is_some() {
+            // Nothing makes room before the last answer has had its minute.
+            world.run_until(world.now() + MEMORY + RECOVERY);
+        }
         problems.extend(self.probe(&mut world));
         problems.extend(world.await_idle());
         if self.setup.fence == FenceKind::Revoke && reclaim.after > REVOKE_RECLAIM_LIMIT {
@@ -364,7 +368,8 @@ fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
 fn without_clashes(record: &Record, rivals: &[&Record]) -> Record {
     let (with_its_id, mut whole) = ([rivals, &[record]].concat(), record.clone());
     for connection in &mut whole.connections {
-        let may_clash = !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict);
+        let may_clash =
+            !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict);
         if may_clash || connection.outcome == Outcome::Error(ErrorCode::Expired) {
             connection.outcome = Outcome::Error(ErrorCode::Other);
         }

@@ -73,7 +73,7 @@ impl Excuses<'_> {
             Some(life) if life.during.end.min(life.lapsed_at) <= heard_by => {
                 minute_from(reach.lease_ends_by(life).max(ended))
             }
-            _ => minute_from(ended).max(heard_by),
+            _ => minute_from(heard_by),
         }
     }
 }

@@ -68,8 +68,10 @@ fn a_replica_that_trusts_an_old_disk_elects_one_that_is_behind_and_the_judge_fin
 /// The first needs no fault: the ledger knows what has been synced.
 #[test]
 fn with_no_sync_a_power_cut_loses_what_was_delivered_and_the_judge_finds_that() {
-    let (calm, mistake) =
-        (Scenario::roomy(3, 2).streaming(SECOND, 500..510, 5, None), Mistake::Replica(InReplica::NoSync));
+    let (calm, mistake) = (
+        Scenario::roomy(3, 2).streaming(SECOND, 500..510, 5, None),
+        Mistake::Replica(InReplica::NoSync),
+    );
     calm.must_catch(mistake, UNSAFE_TOKEN);
     calm.cutting_power(3000..4000).must_catch(mistake, LOST_COMMIT);
 }
@@ -127,14 +129,24 @@ fn with_no_lease_check_a_stream_goes_on_after_its_cancel() {
 #[test]
 fn with_a_mistake_in_rejoining_a_committed_entry_is_lost() {
     let loses_a_disk = |_: &Scenario, it: &Fault| matches!(it.harm.unaimed(), Harm::LoseDisk(..));
-    for mistake in [InReplica::PlainRaft, InReplica::TrustAnyProof, InReplica::CountItself, InReplica::VoteForAnyLog] {
+    for mistake in [
+        InReplica::PlainRaft,
+        InReplica::TrustAnyProof,
+        InReplica::CountItself,
+        InReplica::VoteForAnyLog,
+    ] {
         assert_is_caught(Mistake::Replica(mistake), DISK_SEEDS.start, loses_a_disk, LOST_COMMIT);
     }
 }
 
 #[test]
 fn with_no_sync_a_delivered_token_is_on_no_disk() {
-    assert_is_caught(Mistake::Replica(InReplica::NoSync), DISK_SEEDS.start, |_, _| true, UNSAFE_TOKEN);
+    assert_is_caught(
+        Mistake::Replica(InReplica::NoSync),
+        DISK_SEEDS.start,
+        |_, _| true,
+        UNSAFE_TOKEN,
+    );
 }
 
 #[test]
@@ -151,9 +163,7 @@ fn with_a_mistake_in_a_gateway_an_answer_is_not_the_tables() {
 
 #[test]
 fn with_a_mistake_in_the_rule_an_answer_is_spliced_or_has_two_ends() {
-    for (mistake, words) in [
-        (RuleMistake::CheckOnlyThePosition, "an answer was spliced"),
-    ] {
+    for (mistake, words) in [(RuleMistake::CheckOnlyThePosition, "an answer was spliced")] {
         assert_is_caught(Mistake::Table(mistake), SAMPLING_SEEDS_FROM, |_, _| true, words);
     }
 }

@@ -193,17 +193,20 @@ impl MemoryDisk {
     }
 
     fn finish(&mut self, write: Write) {
+        let is_log = write.kind() == Kind::Log;
         let (file, offset, bytes, proof) = match write {
             Write::Append { file, offset, bytes, proof } => (file, offset, bytes, proof),
             Write::Remove(files) => return self.files.retain(|file, _| !files.contains(file)),
         };
-        let is_synced = proof.is_some() && self.syncs();
+        let is_synced = is_log && self.syncs();
         let contents = self.files.entry(file).or_default();
         contents.resize(offset as usize, 0);
         contents.extend(bytes);
         self.proof = proof.or(self.proof);
-        if let Some(synced) = self.synced.as_mut().filter(|_| is_synced) {
-            let frame = frame::at(file, contents, offset).ok().flatten().expect("it is whole");
+        // A frame that lands whole as its process dies is synced by the next start.
+        if let Some(synced) = self.synced.as_mut().filter(|_| is_synced)
+            && let Ok(Some(frame)) = frame::at(file, contents, offset)
+        {
             let frame: LogFrame<'_> = minicbor::decode(frame.payload).expect("it is this format");
             synced.extend(frame.entries().map(|it| (it.index, it.term, it.data.into())));
         }
