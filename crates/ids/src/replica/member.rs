@@ -26,7 +26,7 @@ const STALLED_AFTER: Duration = Duration::from_millis(200);
 /// Table time stands still once nothing has been committed for so long.
 const STILL_AFTER: Duration = Duration::from_millis(500);
 
-/// A replica that has seen no commit for so long, or has been behind with them, is not ready.
+/// A replica that has seen no commit for so long is not ready.
 const UNREADY_AFTER: Duration = Duration::from_secs(1);
 
 /// A disk lags if a sync takes so long, and so many times as long as on the others'.
@@ -45,8 +45,8 @@ pub(super) struct Member {
     giving: Option<Giving>,
     /// The last committed entry as of the last tick, and for how long it has been that.
     last_commit: (u64, Duration),
-    /// For how long it has not been [up to date](Self::is_up_to_date).
-    behind_for: Duration,
+    /// It has been [up to date](Self::is_up_to_date). A voter that then holds its table still stays ready.
+    has_replayed: bool,
     /// How long a sync takes on the disks that a commit needs.
     sync_time: Duration,
     is_disk_lagging: bool,
@@ -72,7 +72,7 @@ impl Member {
             table,
             proposed: VecDeque::new(),
             giving: None,
-            behind_for: Duration::MAX,
+            has_replayed: false,
             sync_time: Duration::ZERO,
             is_disk_lagging: false,
         }
@@ -139,8 +139,8 @@ impl Member {
                 "it sees no commits: check that a majority of --ids run, can reach each other, and \
                  can write to their disks",
             )
-        } else if self.behind_for >= UNREADY_AFTER {
-            Err("it is writing or giving a snapshot, or catching up after one, and could not lead")
+        } else if !self.has_replayed {
+            Err("it is applying the log that follows its snapshot")
         } else {
             Ok(())
         }
@@ -158,10 +158,7 @@ impl Member {
                 self.consensus.timeouts.note_stillness(time);
             }
         }
-        self.behind_for = match self.is_up_to_date() {
-            true => Duration::ZERO,
-            false => self.behind_for.saturating_add(time),
-        };
+        self.has_replayed |= self.is_up_to_date();
         self.sync_time = peers.sync_time(own_sync_time);
         self.is_disk_lagging = own_sync_time > LAGGING_SYNC_TIME_MIN
             && own_sync_time > LAGGING_FACTOR * peers.others_sync_time()

@@ -37,7 +37,8 @@ fn a_donor_that_alone_has_the_last_entries_takes_the_lead() {
         world.begin_slow_copy(400);
         world.conditions.opens_per_call = 0;
         world.run(1_500);
-        let ([leader], donor) = (world.from_leader(), (0..4).find(|&it| !world.is_ready(it)));
+        let ([leader], donor) =
+            (world.from_leader(), world.replica(4).taking.copying().map(|it| it.donor));
         world.cuts = (0..4).filter(|&it| it != donor.unwrap()).map(|it| (leader, it)).collect();
         world.run(40);
         world.machines[leader].runs_at = NEVER;
