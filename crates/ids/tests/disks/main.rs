@@ -18,9 +18,7 @@ use baton_protocol::table::{
 };
 use baton_protocol::table::{Reply, Slot, StreamId, TableId, Unbilled};
 use baton_protocol::{BlockHash, PromptDigest, Seat, Tenant};
-use baton_protocol::{
-    BodyDigest, CallerId, Class, EngineDigest, Finish, LocalTime, NodeId, Origin,
-};
+use baton_protocol::{BodyDigest, CallerId, Class, Finish, LocalTime, NodeId, Origin};
 use tempfile::TempDir;
 
 const TABLE: TableId = TableId(0x5a3b_1e);
@@ -47,21 +45,29 @@ fn open(slot: u32, id: Id) -> Command {
     Command::Open(Open { slot: Slot(slot), id, body, tokens_max: 100, is_new: false })
 }
 
-fn append(append: Append<'_>) -> Command {
+fn append(each: &[Append<'_>]) -> Command {
     let mut appends = Appends::default();
-    appends.push(&append);
+    each.iter().for_each(|it| appends.push(it));
     Command::Append(appends)
 }
 
-/// Opens that ID, and begins its answer.
+/// Opens that ID, and gives its answer two tokens, of which one has been delivered.
 fn answer(slot: u32, id: Id, finish: Option<Finish>) -> [Command; 2] {
-    let extras =
-        Some(Box::new(Extras { beginning: Some(beginning()), hint: Some(hint()), finish }));
-    let first = Append { slot: Slot(slot), run: 3, is_first: true, extras, ..Append::default() };
-    [
-        open(slot, id),
-        append(Append { tokens: TOKENS, logprobs: Some(LOGPROBS), delivered: 1, ..first }),
-    ]
+    let extras = [
+        Extras { beginning: Some(beginning()), hint: Some(hint()), finish: None },
+        Extras { finish, ..Extras::default() },
+    ];
+    let token = |position: usize| Append {
+        slot: Slot(slot),
+        run: 3,
+        is_first: position == 0,
+        position: position as u32,
+        delivered: position as u32,
+        tokens: &TOKENS[4 * position..][..4],
+        logprobs: Some(&LOGPROBS[8 * position..][..8]),
+        extras: Some(Box::new(extras[position].clone())),
+    };
+    [open(slot, id), append(&[0, 1].map(token))]
 }
 
 fn close(slot: u32) -> Command {
@@ -75,7 +81,7 @@ fn beginning() -> Beginning {
         class: Class::Batch,
         origin: Some(Origin {
             prompt: PromptDigest::of("model", BlockHash([6; 16])),
-            engine: EngineDigest::of("engine"),
+            engine: minicbor::decode(b"\x48a digest").unwrap(),
         }),
         rendered_at: NonZeroU64::new(8).map(LocalTime),
         bill: Some(b"a bill".into()),
@@ -238,7 +244,7 @@ fn assert_whole(root: &Path) {
             is_new: false,
         };
         commands = vec![
-            append(next),
+            append(&[next]),
             open(2, id(part, "cancelled")),
             open(3, id(0, "expired")),
             Command::Open(other_body),
