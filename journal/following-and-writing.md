@@ -18,7 +18,7 @@ They took 27 files, most of them `impl Request` blocks that shared its fields, a
 | What proves that a decode's stream goes on from the log? | The sealed log, which the decode kept and gateways opened. The stream's name in the table's hint. The name of the last block that the stream began from | The block's name. It is a chained hash of tenant, prompt and log that the decode had already, so it needs no cipher. The hint alone is proof only if it was read together with the log's last token, and reads come from replicas of any age |
 | How does a request become unlogged? | Change its key inside the gateway. Submit it again | Submit it again. The ID is in the response's head, its envelope, its usage line and the key of each choice, and choices would have had to agree on changing. The price is a second, cached prefill for those that were in flight, and a cap on `cached_tokens` that the second try carries over |
 | When does a follower take over? | By the table's `idle_for` at every read. By its own clock | `idle_for` only at the open, and then its own clock, while the table commits. With the first, a gateway that had just lost a paused stream would see a long idle time and take it straight back |
-| Who is the writer just after a `Detached`? | Whoever the table says | The one who took the stream, until the log grows. Two resumes of an answer with no writer would otherwise take it from each other at every read, before either had a token to append |
+| What ends a run? | A lost append, or a decode that has given the stream to another. Only a lost append | Only the table: see the wrong guesses |
 | Does a waiting writer notice that another has gone on? | Only at its next append. It reads | It reads once a second while it has no stream. Otherwise a request that found no worker would hang beside a finished answer |
 | When does a retry get its status? | With the first token that it can read. Once workers admit it | At once if the answer has a writer or an ending, and otherwise on admission. A stream that has begun is never refused, so hanging up and resuming would have been a way past admission |
 | How many duplicates at one gateway? | Eight, and the oldest gives way. Any number. A bound | 256, and then `busy`. Several events walk all of a request's clients, so any number would be quadratic |
@@ -31,3 +31,4 @@ A refused retry no longer renews its answer. The answer stays for up to 30 minut
 
 - **That a prefill which does not wait for the table is harmless.** A vLLM's worker ended an orphan as soon as any reservation had its key, so every retry without an event id would have ended the stream that it was about to adopt. Only a reservation that goes on from a log does so now.
 - **That an open's length settles every resume.** A resume that joins a request whose open is already in flight could be judged by a length from before its last token. Each such client now causes a later open.
+- **That a writer whose stream is taken should give up its run**, as the plan had it. The simulator found a livelock in about 1% of its gateway seeds. Two followers of a dead writer began at the same tick. The first adopted the stream and appended, the second took the stream from it, and then the first one's append won. So one had lost its stream and the other its append, both followed, both doubled their wait alike, and they met again: one token in 0.5, 1, 2, 4 and 8 s. Jitter would have made that rarer. Now only the table ends a run, so every race has one winner. A writer that loses its stream watches the log for one wait, and then takes the stream back only if nobody is running it.

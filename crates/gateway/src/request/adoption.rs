@@ -29,10 +29,14 @@ impl Request {
             Parked::Hinted => {
                 (context.router.reach(context.now, hint.decode, &hint.address), Priority::New)
             }
-            _ if self.details.retries.faults().is_multiple_of(RECONNECT_SKIPPED_ONE_IN) => {
+            Parked::Taken if !self.details.retries.is_due(context.awake) => return true,
+            Parked::Own
+                if self.details.retries.faults().is_multiple_of(RECONNECT_SKIPPED_ONE_IN) =>
+            {
                 return false;
             }
-            Parked::Own => {
+            // With that priority, a stream that is running for another gateway stays with that one.
+            Parked::Own | Parked::Taken => {
                 (context.router.reach_again(context.now, hint.decode), Priority::Running)
             }
         };
@@ -45,14 +49,22 @@ impl Request {
                 self.details.earlier.unpark();
                 self.enter(context, State::Adopting(Stream { id, decode, inherited: 0 }));
             }
-            Reach::Dialling if parked == Parked::Own || !self.is_adoption_late(context) => {}
-            _ if parked == Parked::Own => return false,
+            Reach::Dialling if parked != Parked::Hinted || !self.is_adoption_late(context) => {}
+            _ if parked != Parked::Hinted => return false,
             _ => {
                 self.miss_stream(context);
                 return false;
             }
         }
         true
+    }
+
+    /// Its decode has given its stream to another gateway. That ends no run: if both gave up, one for its
+    /// stream and one for its append, they would meet again in the same way.
+    pub(super) fn give_up_stream(&mut self, context: &mut Context) {
+        self.end_attempt(context);
+        self.details.earlier.park(Parked::Taken);
+        self.details.retries.wait_until(self.commits.give_way(context.awake));
     }
 
     pub(super) fn is_adoption_late(&self, context: &Context) -> bool {

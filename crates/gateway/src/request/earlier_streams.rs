@@ -19,6 +19,8 @@ pub(super) struct EarlierStreams {
 pub(super) enum Parked {
     /// The stream was this request's until its link broke.
     Own,
+    /// The stream was this request's until another gateway took it, which may have lost its run since.
+    Taken,
     /// It wrote the log's last tokens, for whichever gateway.
     Hinted,
 }

@@ -5,11 +5,12 @@
 //! ```text
 //! Opening ──▶ Following ── no writer, or the log has stopped growing ──▶ Writing ◀──▶ OutOfRoom
 //!    │            ▲                                                         │
-//!    ▼            └───────── another run has won, or took the stream ───────┘
+//!    ▼            └───────── another run has won ───────────────────────────┘
 //! Unlogged
 //! ```
 //!
-//! A *run* is one attempt to extend the committed log. [`Commits`] only decides: it is told what the table
+//! A *run* is one attempt to extend the committed log. Only the table ends one, so every race has a winner.
+//! [`Commits`] only decides: it is told what the table
 //! has said and the time, and [`super::table`] carries out its [`Step`]s. Lengths count positions, of which
 //! an ending takes one.
 
@@ -75,7 +76,7 @@ struct View {
     has_writer: bool,
     /// For how long it has not grown, counting only time in which the table commits.
     idle: Duration,
-    /// Its own last run ended here. Whoever ended it is the writer, though the table may not say so yet.
+    /// Its own last run lost here. So the log has a writer, whatever a replica that lags may say.
     lost_at: Option<u32>,
     lost_runs: u8,
     stall: Duration,
@@ -281,6 +282,15 @@ impl<R: Copy + PartialEq> Commits<R> {
         Some(now - std::mem::replace(&mut self.waiting_since, now))
     }
 
+    /// Another gateway has taken its stream, and either's append may yet win. It watches the log, and
+    /// returns until when it is to leave that one alone.
+    pub(super) fn give_way(&mut self, now: Duration) -> Duration {
+        if let Role::Writing { has_won, .. } = &mut self.role {
+            (*has_won, self.view.has_writer, self.view.next_read_at) = (true, true, now);
+        }
+        now + self.view.patience()
+    }
+
     /// Whether the table has more than its own run has appended, which only another can have added.
     pub(super) fn is_overtaken(&self) -> bool {
         matches!(self.role, Role::Writing { appended, .. } if self.view.length > appended)
@@ -305,7 +315,11 @@ impl<R: Copy + PartialEq> Commits<R> {
 impl View {
     fn is_abandoned(&self) -> bool {
         let has_a_rival = self.has_writer || self.lost_at == Some(self.length);
-        !has_a_rival || self.idle >= self.stall * (1 << self.lost_runs)
+        !has_a_rival || self.idle >= self.patience()
+    }
+
+    fn patience(&self) -> Duration {
+        self.stall * (1 << self.lost_runs)
     }
 
     fn take_read(&mut self, now: Duration) -> Step {

@@ -90,7 +90,7 @@ fn a_replica_that_lags_cannot_say_that_the_writer_has_gone() {
 }
 
 #[test]
-fn each_lost_run_doubles_the_wait_though_the_winner_has_yet_to_commit() {
+fn each_lost_run_doubles_the_wait_though_a_replica_that_lags_knows_of_no_winner() {
     let mut it = Request::writing();
     let waits = [2, 3, 4, 5, 6, 7].map(|run| {
         it.commits.lose(it.now);
@@ -122,6 +122,19 @@ fn a_writer_that_is_owed_nothing_learns_by_reading_that_another_has_gone_on() {
         it.commits.saw(it.now, Sight { length, has_writer: true }, true);
         assert_eq!(it.commits.is_overtaken(), is_overtaken);
     }
+}
+
+#[test]
+fn a_writer_whose_stream_is_taken_keeps_its_run_and_watches_the_log() {
+    let mut it = Request::writing();
+    assert_eq!(it.commits.give_way(it.now), it.now + STALL_MIN);
+    assert!(it.commits.committed(it.now, 1, 3).is_some());
+    for _ in 0..3 {
+        assert_eq!(it.commits.step(it.now, false), Step::Read);
+        it.commits.saw(it.now, Sight { length: 3, has_writer: true }, true);
+        it.now += TICK;
+    }
+    assert_eq!(it.commits.append(it.now, 4), Some((1, 3)));
 }
 
 #[test]
