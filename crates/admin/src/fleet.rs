@@ -60,14 +60,33 @@ impl Fleet {
         Self::start_beside(program, arguments, environment, |_| Ok(()))
     }
 
+    /// Its state directory, and so its ID table, is made in `parent`.
+    pub fn start_in(
+        parent: &Path,
+        program: &Path,
+        arguments: impl IntoIterator<Item: Into<OsString>>,
+    ) -> Result<Self> {
+        Self::launch(parent, program, arguments, &[], |_| Ok(()))
+    }
+
     /// `meanwhile` is given the state directory again and again, until the fleet serves.
     pub fn start_beside(
         program: &Path,
         arguments: impl IntoIterator<Item: Into<OsString>>,
         environment: &[(&str, &str)],
+        meanwhile: impl FnMut(&Path) -> Result<()>,
+    ) -> Result<Self> {
+        Self::launch(&std::env::temp_dir(), program, arguments, environment, meanwhile)
+    }
+
+    fn launch(
+        parent: &Path,
+        program: &Path,
+        arguments: impl IntoIterator<Item: Into<OsString>>,
+        environment: &[(&str, &str)],
         mut meanwhile: impl FnMut(&Path) -> Result<()>,
     ) -> Result<Self> {
-        let directory = tempfile::Builder::new().prefix("baton-").tempdir()?;
+        let directory = TempDir::with_prefix_in("baton-", parent)?;
         let mut up = Command::new(program)
             .args(["up", "--supervised", "--port", "0", "--state-dir"])
             .arg(directory.path())

@@ -71,7 +71,7 @@ fn what_is_wrong_or_not_built_is_invalid() {
         ("x-request-id", ""),
         ("x-request-id", "no spaces"),
         ("x-request-id", &too_long),
-        ("idempotency-key", "no/slashes"),
+        ("idempotency-key", "no,commas"),
         ("x-request-timeout-ms", "soon"),
         ("x-request-timeout-ms", "-1"),
     ];
@@ -184,7 +184,7 @@ fn an_idempotency_key_may_have_the_quotes_that_its_standard_asks_for() {
 #[test]
 fn a_bad_request_id_fails_only_a_request_that_has_a_use_for_one() {
     survives(|fleet| {
-        let (api, chat) = (gateway(fleet, 0), Chat::new(1, 2).header("x-request-id", "a/b+c="));
+        let (api, chat) = (gateway(fleet, 0), Chat::new(1, 2).header("x-request-id", "a{b}"));
         let status =
             |method, path| api.request(method, path, &chat.headers, String::new()).reply().status;
         assert_eq!(status("GET", "/v1/models"), 200);

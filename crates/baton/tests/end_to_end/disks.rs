@@ -77,7 +77,10 @@ fn three_lost_disks_stop_the_table_until_an_operator_discards_it() {
     let (old, stream) = (stage.table.status().id, gateway.api().open(&chat));
     stage.table.restart(&[0, 2, 4], |table| [0, 2, 4].iter().for_each(|&it| table.empty_disk(it)));
     assert_stopped(&gateway);
-    wait_for_trouble(&Vec::from_iter(&stage.table.replicas), "init --discard");
+    wait_for_trouble(
+        &Vec::from_iter(&stage.table.replicas),
+        "only 2 of the 5 disks have the table",
+    );
     _ = stage.table.command("ids init").output().unwrap();
     assert_stopped(&gateway);
 
@@ -133,7 +136,8 @@ fn no_table_founds_itself_and_init_leaves_one_alone_that_exists() {
     wait_for_trouble(&Vec::from_iter(&stage.table.replicas), "baton ids init");
     assert_stopped(&gateway);
 
-    ["ids init", "ids confirm --none-lost"].map(|it| output(&mut stage.table.command(it)));
+    output(&mut stage.table.command("ids init"));
+    output(&mut stage.table.command("ids confirm --none-lost"));
     assert_normal(&gateway);
     let mut streams = Streams::open(&[gateway.api()]);
     output(stage.table.command("ids init").env("BATON_DISCARD", "true"));

@@ -240,7 +240,7 @@ impl Move {
 
     /// What a replica says when it is started again with that list, and its own disk.
     fn refusal(&mut self, list: &[usize], ordinal: usize) -> String {
-        self.table.kill(&[ordinal]);
+        self.table.replicas[ordinal].kill();
         complaint(&mut baton(&self.table.replica_arguments(ordinal, &self.place(list, ordinal))))
     }
 }

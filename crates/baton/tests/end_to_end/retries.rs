@@ -108,7 +108,7 @@ fn a_finished_answer_resumes_after_any_event_even_the_last() {
 }
 
 #[test]
-fn an_event_id_is_good_at_a_gateway_that_remembers_nothing() {
+fn an_event_id_is_good_at_a_gateway_that_remembers_nothing_and_expired_in_another_table() {
     // Event ids depend on the cluster secret.
     let secret = NamedTempFile::new().unwrap().into_temp_path();
     fs::write(&secret, SECRET).unwrap();
@@ -120,8 +120,10 @@ fn an_event_id_is_good_at_a_gateway_that_remembers_nothing() {
         let answer = gateway(&old, 0).ask(&chat);
         assert_eq!(answer.ending, ending);
         for (id, length) in [answer.event_ids.first().unwrap(), answer.event_ids.last().unwrap()] {
-            crash(&new, "gateway-0");
-            let rest = gateway(&new, 0).ask(&chat.header("last-event-id", id));
+            [&old, &new].into_iter().for_each(|fleet| crash(fleet, "gateway-0"));
+            let resume = chat.header("last-event-id", id);
+            let (rest, elsewhere) = (gateway(&old, 0).ask(&resume), gateway(&new, 0).ask(&resume));
+            assert_eq!((&*elsewhere.text, &*elsewhere.ending), ("", "expired"));
             assert_eq!((&*rest.text, &*rest.ending), (&answer.text[*length..], ending));
         }
     }

@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use baton_lab::fleet::{Fleet, Role, Signal, signal};
+use baton_lab::fleet::{Fleet, Role, Signal, call_admin, signal};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 
@@ -342,7 +342,14 @@ fn up_outlives_a_full_disk_and_puts_back_a_directory_that_was_deleted() {
     fs::rename(&directory, tempfile::tempdir().unwrap()).unwrap();
     signal(first.pid, Signal::KILL).unwrap();
     wait_until("the new gateway", || fleet.node("gateway-0").is_ok_and(|it| it.pid != first.pid));
-    wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
+    // All of the table's disks have gone with it.
+    let ids = Vec::from_iter(fleet.nodes_of(Role::Ids).unwrap().into_iter().map(|it| it.address));
+    let mut init = baton(&format!("ids init --discard --ids {} --secret-file", ids.join(",")));
+    output(init.arg(directory.path().join("secret")));
+    wait_until("health", || {
+        let admin = fleet.node("gateway-0").unwrap().admin;
+        call_admin(&admin, "GET /health", "").is_ok()
+    });
     assert_eq!(fleet.node("decode-0").unwrap().pid, decode.pid);
 }
 

@@ -42,6 +42,10 @@ pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 /// Only a test that is going to fail waits this long for anything.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Where ID tables keep their files, unless a test is about those. On a disk that dozens of fleets
+/// share, a sync can take so long that a cancel rightly gets 503.
+const IN_MEMORY: &str = "/dev/shm";
+
 /// So many tokens that, on the `quillmark` profile, the answer outlasts any test.
 pub const ENDLESS: u32 = 10_000;
 
@@ -49,7 +53,8 @@ pub const ENDLESS: u32 = 10_000;
 pub fn start(flags: &str) -> Fleet {
     let needs_table = flags.contains("--etcd") && !flags.contains("--ids");
     let ids = needs_table.then(|| format!("--ids={}", Table::of_this_test()));
-    Fleet::start(Path::new(BATON), flags.split_whitespace().chain(ids.as_deref())).unwrap()
+    let flags = flags.split_whitespace().chain(ids.as_deref());
+    Fleet::start_in(Path::new(IN_MEMORY), Path::new(BATON), flags).unwrap()
 }
 
 /// The whole file, of which [`Fleet`] reads only a part.

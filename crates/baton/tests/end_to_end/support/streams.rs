@@ -65,8 +65,4 @@ impl Streams {
             assert_eq!(format!("{}{}", read.text, rest.text), retry.text, "a second text");
         }
     }
-
-    pub fn chats(&self) -> impl Iterator<Item = &Chat> {
-        self.0.iter().map(|(chat, ..)| chat)
-    }
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 use baton_admin::status::{Contact, FleetStatus, TableStatus};
 use tempfile::TempDir;
 
-use super::{Lone, baton, output, own_loopback, wait_for, wait_until};
+use super::{IN_MEMORY, Lone, baton, output, own_loopback, wait_for, wait_until};
 
 pub struct Table {
     pub replicas: Vec<Lone>,
@@ -48,8 +48,8 @@ impl Table {
             replicas: Vec::new(),
             addresses: Vec::from_iter((0..replicas).map(|_| format!("{}:7400", own_loopback()))),
             flags: flags.into(),
-            disks: TempDir::new().unwrap(),
-            memory: TempDir::new_in("/dev/shm").unwrap(),
+            disks: TempDir::new_in(IN_MEMORY).unwrap(),
+            memory: TempDir::new_in(IN_MEMORY).unwrap(),
         };
         table.start_replicas();
         table
