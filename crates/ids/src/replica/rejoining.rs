@@ -42,6 +42,8 @@ struct Answer {
     past: Past,
     has_table: bool,
     has_caught_up: bool,
+    /// It was given after all the lives began that the asker knows of.
+    is_current: bool,
 }
 
 impl Answers<'_> {
@@ -61,9 +63,11 @@ impl Answers<'_> {
         }))
     }
 
-    /// The ordinals that have yet to answer.
+    /// The ordinals that have yet to answer, if all must. Their answers must also show one moment. Or else
+    /// one could answer while it lacked an entry, and another after passing that on and then losing it.
     pub fn awaited(&self) -> Vec<usize> {
-        let answers = self.answers();
+        let mut answers = self.answers();
+        answers.retain(|it| it.is_current);
         let is_left = |&it: &usize| !self.is_trusted || self.history.trust.includes(it);
         let others = (0..self.place.replicas).filter(|&it| it != self.place.ordinal);
         others.filter(is_left).filter(|&it| answers.iter().all(|one| one.ordinal != it)).collect()
@@ -84,14 +88,21 @@ impl Answers<'_> {
             return None;
         }
         let History { table: my_table, trust: my_trust } = self.history;
+        let is_current = lives == *self.lives;
         // One that an operator has given up counts as empty.
         let is_given_up = trust < my_trust && !my_trust.includes(ordinal);
         if table.is_none_or(|it| it == my_table && is_given_up) {
             let past = Past::default();
-            return Some(Answer { ordinal, past, has_table: false, has_caught_up: false });
+            return Some(Answer {
+                ordinal,
+                past,
+                has_table: false,
+                has_caught_up: false,
+                is_current,
+            });
         }
         let (past, has_caught_up) = (Past { term, last }, stage == Stage::CaughtUp);
-        let answer = Answer { ordinal, past, has_table: true, has_caught_up };
+        let answer = Answer { ordinal, past, has_table: true, has_caught_up, is_current };
         ((table, trust) == (Some(my_table), my_trust)).then_some(answer)
     }
 }

@@ -68,6 +68,24 @@ fn two_old_disks_do_not_vouch_for_each_other() {
     });
 }
 
+/// No more than two disks are old at any time, but three give their answers while they are.
+#[test]
+fn an_old_disk_does_not_add_up_answers_from_before_and_after_another_was_lost() {
+    let mut world = World::of(5);
+    let image = world.machines[world.from_leader::<1>()[0]].disk.clone();
+    let [leader, first, second, ..] = commit_and_forget(&mut world, 2);
+    world.run(100);
+    world.cuts = vec![(leader, second), (first, second)];
+    let is_entries = |it: &_| kind(it) == Some(MessageType::MsgAppend);
+    world.filter = Some(Box::new(move |_, to, it| to != first && is_entries(it)));
+    world.run_until(3_000, |it| !it.machines[first].has_forgotten);
+    world.held.clear();
+    world.forget(leader, 0).roll_back(&image);
+    world.cuts.clear();
+    world.isolate(first);
+    wait_and_heal(world);
+}
+
 #[test]
 fn an_old_disk_votes_for_no_log_that_lacks_what_it_was_told_of() {
     assert_only_these_break(&[Mistake::VoteForAnyLog], |mut world| {
