@@ -170,11 +170,14 @@ impl Member {
         let log_bytes_max = settings.log_bytes_max + self.table.used_bytes() as usize;
         self.consensus.trim(unwanted, self.applied, log_bytes_max);
         let is_log_full = self.consensus.log().bytes() > log_bytes_max;
-        let must_apply = (self.consensus.is_leader() || is_log_full) && self.applied < committed;
+        // A lone replica has no other donor, and so pauses.
+        let must_lead = self.consensus.is_leader() && settings.replicas > 1;
+        let is_behind = self.applied < committed;
         self.giving.take_if(|giving| {
             let its = Copying { donor: settings.ordinal, index: giving.position.index };
             giving.pass(time, |taker| peers.is_taking(taker, its));
-            copying != Some(its) && (giving.is_over() || must_apply)
+            let is_done = copying != Some(its) && (giving.is_over() || is_log_full && is_behind);
+            is_done || must_lead && is_behind
         });
     }
 

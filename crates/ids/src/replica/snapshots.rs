@@ -25,7 +25,7 @@ const DISK_PER_LOG: u64 = 8;
 #[derive(Clone, Copy, PartialEq)]
 enum Need {
     None,
-    /// It waits for its turn, and pauses no leader.
+    /// A follower waits for its turn.
     Due,
     Overdue,
 }
@@ -104,7 +104,7 @@ impl Replica {
         match Need::of(&self.settings, &self.store, now.saturating_sub(self.snapshot_at)) {
             Need::None => Vec::new(),
             _ if member.has_work() => Vec::new(),
-            Need::Due if member.consensus.is_leader() && self.settings.replicas > 1 => {
+            _ if member.consensus.is_leader() && self.settings.replicas > 1 => {
                 reaching(member.consensus.first_index())
             }
             Need::Due if is_anothers_turn => Vec::new(),

@@ -7,17 +7,17 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Conditions, Counts, Mistake, World, ms};
+use super::{Body, Conditions, Counts, Mistake, PeerMessage, World, ms};
 use crate::disk::MemoryDisk;
 use crate::replica::Settings;
-
-const FAULTS_LAST: u64 = 12_000;
 
 /// How many milliseconds pass between faults of each kind, on average.
 struct Faults {
     cut_every: u32,
     kill_every: u32,
     disk_every: u32,
+    pause_every: u32,
+    pause_max: u64,
     /// Earlier images of each disk.
     images: Vec<Vec<MemoryDisk>>,
 }
@@ -35,11 +35,12 @@ impl Faults {
         }
         let any = world.random.random_range(world.ordinals());
         let victim = world.leader().filter(|_| world.random.random_ratio(1, 3)).unwrap_or(any);
-        if world.one_in(300) {
+        if world.one_in(self.kill_every.min(300)) {
             self.images[any].push(world.machines[any].disk.clone());
         }
-        if world.one_in(700) {
-            world.machines[victim].runs_at = world.now + draw(&mut world.random, 10, 2_000);
+        if world.one_in(self.pause_every) {
+            world.machines[victim].runs_at =
+                world.now + draw(&mut world.random, 10, self.pause_max);
         }
         if world.one_in(self.disk_every) {
             trouble_disk(world, victim);
@@ -52,7 +53,7 @@ impl Faults {
     }
 
     fn kill(&mut self, world: &mut World, victim: usize) {
-        let down_for = draw(&mut world.random, 1, 500) * u64::from(world.one_in(2));
+        let down_for = draw(&mut world.random, 1, self.pause_max / 4) * u64::from(world.one_in(2));
         let others =
             world.ordinals().filter(|&it| it != victim && world.machines[it].has_forgotten);
         let may_forget = others.count() < world.machines.len() / 2;
@@ -89,12 +90,16 @@ fn change_network(world: &mut World) {
     if world.one_in(2) {
         world.release();
     }
-    (world.cuts, world.filter) = match world.one_in(2) {
-        true => (links, None),
-        false => {
-            (Vec::new(), Some(Box::new(move |from, to, _: &_| links.contains(&(from, to))) as _))
-        }
+    // Most orders that matter need hellos to overtake Raft's messages, or the other way round.
+    let is_held: fn(&PeerMessage) -> bool = match world.random.random_range(0..6) {
+        0 => PeerMessage::is_hello,
+        1 => |it| !it.is_hello(),
+        2 => |it| matches!(&*it.body, Body::Raft(it) if !it.entries.is_empty()),
+        3 => |_| true,
+        _ => return (world.cuts, world.filter) = (links, None),
     };
+    world.cuts.clear();
+    world.filter = Some(Box::new(move |from, to, it| links.contains(&(from, to)) && is_held(it)));
 }
 
 fn trouble_disk(world: &mut World, victim: usize) {
@@ -117,7 +122,9 @@ fn mend(disk: &mut MemoryDisk) {
 pub(super) fn simulate(seed: u64, mistake: Option<Mistake>) -> Counts {
     let random = &mut SmallRng::seed_from_u64(!seed);
     let replicas = [5, 3, 5, 5, 3, 5, 5, 1][seed as usize % 8];
-    let is_usual = random.random_ratio(2, 3);
+    // Most runs are short, with a small table and faults that overlap. The others may have any settings.
+    let is_brief = random.random_ratio(4, 5);
+    let is_usual = is_brief || random.random();
     let settings = Settings {
         election_timeout: ms(if is_usual { 50 } else { draw(random, 25, 1_000) }),
         lease: ms(draw(random, 5_000, 86_400_000)),
@@ -132,14 +139,17 @@ pub(super) fn simulate(seed: u64, mistake: Option<Mistake>) -> Counts {
         world.fill(draw(random, 500, 5_000));
         world.slow_links.insert(random.random_range(0..replicas), (draw(random, 200, 10_000), 0));
     }
+    let pace = if is_brief { 1 } else { 4 };
     let mut faults = Faults {
-        cut_every: draw(random, 60, 600) as u32,
-        kill_every: draw(random, 200, 3_000) as u32,
+        cut_every: pace * draw(random, 15, 150) as u32,
+        kill_every: pace * draw(random, 50, 750) as u32,
         disk_every: draw(random, 300, 30_000) as u32,
+        pause_every: pace * 175,
+        pause_max: u64::from(pace * pace) * 125,
         images: vec![Vec::new(); replicas],
     };
     world.is_rough = true;
-    for _ in 0..FAULTS_LAST {
+    for _ in 0..3_000 * pace {
         faults.inject(&mut world);
         world.step();
     }
@@ -151,7 +161,7 @@ pub(super) fn simulate(seed: u64, mistake: Option<Mistake>) -> Counts {
 }
 
 pub(super) fn seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("REPLICA_SEEDS") else { return 0..120 };
+    let Ok(text) = std::env::var("REPLICA_SEEDS") else { return 0..400 };
     let (start, end) = text.split_once("..").expect("REPLICA_SEEDS is START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
