@@ -200,7 +200,12 @@ fn main() -> Result<()> {
     let runtime = single_threaded_runtime()?;
     match args.ordinal {
         Some(ordinal) => runtime.block_on(replica(ordinal, args.ids, &args.dir)),
-        None => runtime.block_on(measure(args)),
+        None => {
+            let (disks, mut replicas) = (tempfile::tempdir_in(&args.dir)?, Vec::new());
+            let outcome = runtime.block_on(measure(args, disks.path(), &mut replicas));
+            replicas.iter_mut().for_each(|it| _ = it.kill().and_then(|()| it.wait()));
+            outcome
+        }
     }
 }
 
@@ -211,7 +216,7 @@ async fn replica(ordinal: usize, ids: Vec<String>, dir: &Path) -> Result<()> {
         settings: Settings::new(ordinal, ids.len()),
         addresses: ids.into(),
         data_dir: &dir.join(ordinal.to_string()),
-        run_dir: dir,
+        run_dir: Path::new("/dev/shm"),
         allow_faults: false,
     };
     let (driver, failure) = shell::start(options, &secret)?;
@@ -295,17 +300,14 @@ async fn start_load(args: &Args, ids: Arc<[String]>) -> Result<Arc<Mutex<Load>>>
     Ok(load)
 }
 
-async fn measure(args: Args) -> Result<()> {
+async fn measure(args: Args, dir: &Path, replicas: &mut Vec<Child>) -> Result<()> {
     let ports =
         (0..args.replicas).map(|_| TcpListener::bind(SocketAddr::from(([127, 0, 0, 1], 0))));
     let ports = ports.collect::<Result<Vec<_>, _>>()?.into_iter();
     let ids = ports.map(|it| Ok(it.local_addr()?.to_string())).collect::<Result<Arc<[_]>>>()?;
-    let disks = tempfile::tempdir_in(&args.dir)?;
-    let dir = disks.path();
-    let mut replicas =
-        (0..args.replicas).map(|it| spawn(it, &ids, dir)).collect::<Result<Vec<_>>>()?;
+    *replicas = (0..args.replicas).map(|it| spawn(it, &ids, dir)).collect::<Result<Vec<_>>>()?;
     operator::init(&ids, 1, &Secret::new(SECRET), false).await?;
-    for replica in &mut replicas {
+    for replica in &mut *replicas {
         until_ready(replica).await?;
     }
     let load = start_load(&args, ids.clone()).await?;
