@@ -313,43 +313,18 @@ fn a_client_that_has_failed_is_charged_until_it_closes() {
 
 const LONG_ANSWER_TOKENS: u32 = 250_000;
 
-/// Resumes so many long answers at once, which another gateway began and their worker has finished.
-/// Returns the resumes, each as it was sent.
+/// Resumes so many long answers at once, which another gateway has finished, from their start.
+/// Returns the requests.
 fn resume_long_answers(gateway: &mut Lone, answers: u64) -> Vec<Chat> {
-    let resume = |number: u64| {
+    let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
+    let finish = |number: u64| {
         let chat = Chat { max_tokens: LONG_ANSWER_TOKENS, ..chat(&number.to_string(), 1) };
-        let mut other = gateway_with_two_workers();
-        other.handle_request(Duration::ZERO, ClientId(0), chat.clone(), Duration::ZERO);
-        let (decode, reserve) = reservation(&mut other).unwrap();
-        let earlier = reserve.earlier.clone();
-        begin_stream(&mut other, decode, reserve);
-        let Some((_, Update::Start(start))) = other.poll_updates().next() else {
-            panic!("no start")
-        };
-        gateway.give_to_peer(&chat, "decode");
-        let chat = Chat { resume_after: Some(start.id()), ..chat };
-        gateway.handle_request(Duration::ZERO, ClientId(number), chat.clone(), Duration::ZERO);
-        (chat, earlier)
+        gateway.give_to_peer(&chat, "decode", (&tokens, Some(Finish::Length)));
+        chat
     };
-    let (chats, sealed): (Vec<_>, Vec<_>) = (0..answers).map(resume).unzip();
-    let adoptions = Vec::from_iter(gateway.poll_actions().filter_map(|action| match action {
-        Action::Call(link, Call::Detach(adopt)) => Some((link, adopt.attempt)),
-        _ => None,
-    }));
-    assert_eq!(adoptions.len(), chats.len());
-    for ((link, attempt), earlier) in adoptions.into_iter().zip(sealed) {
-        let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
-        let log = Some(ParkedLog {
-            earlier,
-            tokens,
-            finish: Some(Finish::Length),
-            ..ParkedLog::default()
-        });
-        gateway.handle_reply(
-            Duration::ZERO,
-            link,
-            Reply::Detached { attempt, log, goes_on: false, is_orphan: None },
-        );
+    let chats = Vec::from_iter((0..answers).map(finish));
+    for (chat, client) in chats.iter().zip(0..) {
+        gateway.handle_request(Duration::ZERO, ClientId(client), chat.clone(), Duration::ZERO);
     }
     chats
 }
@@ -360,16 +335,18 @@ fn a_gateway_that_is_behind_takes_a_resume_only_if_a_fault_has_ended_its_stream(
         let (mut gateway, mut other) = (gateway_with_two_workers(), gateway_with_two_workers());
         let chat = chat("resumed", 1);
         other.handle_request(Duration::ZERO, ClientId(0), chat.clone(), Duration::ZERO);
-        let earlier = reservation(&mut other).unwrap().1.earlier;
+        let first = reservation(&mut other).unwrap().1;
         // Otherwise no such answer has ever begun.
         if is_orphan.is_some() {
-            gateway.give_to_peer(&chat, "decode");
+            gateway.give_to_peer(&chat, "decode", (&[TokenId(1)], None));
         }
         let chat = Chat { resume_after: Some(Cursor::start(chat.key, chat.body).id()), ..chat };
         gateway.handle_request(Duration::ZERO, ClientId(0), chat, Duration::from_secs(1));
         for action in Vec::from_iter(gateway.poll_actions()) {
             let Action::Call(link, Call::Detach(detach)) = action else { continue };
-            let log = Some(ParkedLog { earlier: earlier.clone(), ..ParkedLog::default() });
+            let (start, follows) = (first.tokens, *first.blocks.last().unwrap());
+            let log = Some(ParkedLog { start, follows, tokens: vec![TokenId(1)], finish: None, logprobs: None });
+            let is_orphan = is_orphan == Some(true);
             let reply = Reply::Detached { attempt: detach.attempt, log, goes_on: false, is_orphan };
             gateway.handle_reply(Duration::ZERO, link, reply);
         }
@@ -384,18 +361,18 @@ fn a_gateway_that_is_behind_takes_a_resume_only_if_a_fault_has_ended_its_stream(
 }
 
 #[test]
-fn a_recalled_log_is_given_only_to_the_clients_that_there_is_memory_for() {
+fn a_log_in_the_table_is_given_only_to_the_clients_that_there_is_memory_for() {
     let mut gateway = gateway_with_two_workers().with_memory(6 << 20);
     resume_long_answers(&mut gateway, 4);
     assert_eq!(told(&mut gateway, Code::Busy), [2, 3]);
 }
 
 #[test]
-fn a_burst_of_recalled_logs_is_refused_once_it_has_had_a_ticks_time() {
+fn a_burst_of_long_logs_is_refused_once_it_has_had_a_ticks_time() {
     let mut gateway = gateway_with_two_workers();
     let resumes = resume_long_answers(&mut gateway, 8);
     assert_eq!(told(&mut gateway, Code::Busy), [5, 6, 7]);
-    // Nor is its worker asked for another.
+    // Nor is another read.
     gateway.handle_request(Duration::ZERO, ClientId(8), resumes[7].clone(), Duration::ZERO);
     assert_eq!(told(&mut gateway, Code::Busy), [8]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Chat, ClientId, Code, Early, Update};
+use baton_gateway::{Chat, ClientId, Code, Update};
 use baton_protocol::{RequestKey, Role, Tenant};
 use baton_sim::rig::{Answer, Lane, Rig, chat, id_of};
 use baton_transport::{FaultKind, FenceKind};
@@ -59,9 +59,9 @@ fn a_resume_gets_conflict_however_young_the_body_that_has_its_id() {
 /// Another client is still sending its body, with the same ID.
 fn begin_upload(rig: &mut Rig, name: &str) -> ClientId {
     let (client, chat) = (ClientId(u64::MAX), chat(name, 2));
-    let early = Early { id: id_of(&chat), has_new_id: false };
+    let id = id_of(&chat);
     rig.answers.insert(client, Answer::to(chat));
-    rig.gateway.handle_early(rig.now, client, early);
+    rig.gateway.handle_early(rig.now, client, id);
     client
 }
 

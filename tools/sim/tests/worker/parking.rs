@@ -1,9 +1,9 @@
-//! Streams that outlive their gateways.
+//! Streams that outlive their gateways. They only spare a prefill, since the ID table has their answers.
 
 use baton_protocol::table::StreamId;
 use baton_protocol::{
     AttemptId, Call, CallerId, Detach, Failure, NodeId, Priority, Reply, RequestKey, Reserve, Role,
-    SealedLog, TokenId,
+    TokenId,
 };
 use baton_sim::rig::{Solo, sealed_pages};
 
@@ -80,11 +80,10 @@ fn the_log_outlives_the_pages() {
     assert_eq!(adopt(&mut decode, request.reservation()), (request.answer()[..5].to_vec(), false));
 }
 
-/// Its client may not read for 30 s, and may resume for 30 s after that if the gateway dies.
 #[test]
-fn a_finished_answer_is_kept_for_a_minute_and_only_for_the_same_key_and_stream() {
+fn a_finished_answer_is_kept_for_30_seconds_and_only_for_the_same_key_and_stream() {
     let (mut decode, request) = streaming();
-    decode.run_ms(61_000);
+    decode.run_ms(30_000);
     let other_key = Reserve { key: RequestKey([9; 16]), ..request.reservation() };
     let other_stream = Reserve { stream: StreamId(9), ..request.reservation() };
     for stranger in [other_key, other_stream] {
@@ -95,9 +94,9 @@ fn a_finished_answer_is_kept_for_a_minute_and_only_for_the_same_key_and_stream()
     assert_eq!(adopt(&mut decode, request.reservation()), (Vec::new(), false));
 }
 
-/// The other tenant's streams leave 20 MiB of page lists, and 40 MiB of logs.
+/// The other tenant's streams leave 20 MiB of page lists.
 #[test]
-fn one_tenants_parked_streams_push_out_only_its_own() {
+fn one_tenants_parked_streams_push_out_none_of_anothers() {
     let (mut decode, request) = (worker(Role::Decode, 20_000), Request::new(1, 20, 40));
     request.send_to(&mut decode);
     decode.run_ms(110);
@@ -109,15 +108,13 @@ fn one_tenants_parked_streams_push_out_only_its_own() {
         attempt: AttemptId(1000 + u64::from(number)),
         key: RequestKey([number; 16]),
         stream: StreamId(1000 + u64::from(number)),
-        earlier: SealedLog(vec![0; 512 << 10]),
         ..reserve.clone()
     };
     for number in 1..=80 {
         assert_eq!(decode.reserve(GATEWAY, numbered(number), &pages), None);
         decode.run_ms(50);
     }
-    assert_eq!(adopt(&mut decode, numbered(1)).0, []);
-    assert_eq!(adopt(&mut decode, numbered(30)).0, long.answer());
+    assert_eq!(adopt(&mut decode, numbered(1)).0, long.answer());
     assert_eq!(adopt(&mut decode, request.reservation()), (request.answer()[..5].to_vec(), true));
 }
 
@@ -129,19 +126,15 @@ fn a_draining_worker_steps_until_its_streams_have_left() {
     assert!(!decode.machine.worker.is_drained());
     assert_eq!(decode.tokens(request.attempt()).len(), 10);
     decode.call(GATEWAY, Call::Abort(request.attempt()));
-    // That shows that the gateway lives, and so has the log itself.
-    decode.call(GATEWAY, Call::Ping);
     assert!(decode.machine.worker.is_drained());
 }
 
 #[test]
-fn a_draining_worker_waits_for_a_dead_gateways_streams_to_be_resumed() {
+fn a_draining_worker_does_not_wait_for_a_dead_gateways_streams_to_be_resumed() {
     let (mut decode, _) = streaming();
     decode.machine.worker.hang_up(decode.now, GATEWAY);
     decode.machine.worker.drain();
-    decode.run_ms(29_000);
-    assert!(!decode.machine.worker.is_drained(), "it would exit with the only copy");
-    decode.run_ms(1000);
+    decode.run_ms(100);
     assert!(decode.machine.worker.is_drained());
 }
 
@@ -156,66 +149,11 @@ fn an_orphan_goes_on_at_a_draining_worker() {
 
 /// A frozen gateway does not hang up.
 #[test]
-fn a_draining_worker_keeps_its_logs_until_each_gateway_has_spoken() {
-    for speaks in [true, false] {
-        let (mut decode, _) = streaming();
-        decode.call(GATEWAY, Call::Hello(NodeId(1)));
-        decode.machine.worker.drain();
-        decode.run_ms(29_000);
-        assert!(!decode.machine.worker.is_drained(), "it would exit with the only copy");
-        if speaks {
-            decode.call(GATEWAY, Call::Ping);
-        } else {
-            decode.run_ms(2000);
-        }
-        assert!(decode.machine.worker.is_drained());
-    }
+fn nor_for_a_silent_gateway_once_its_stream_has_ended() {
+    let (mut decode, _) = streaming();
+    decode.call(GATEWAY, Call::Hello(NodeId(1)));
+    decode.machine.worker.drain();
+    decode.run_ms(2000);
+    assert!(decode.machine.worker.is_drained());
 }
 
-#[test]
-fn a_slow_reader_has_thirty_seconds_from_its_gateways_death() {
-    let (mut decode, request) = streaming();
-    decode.run_ms(50_000);
-    decode.machine.worker.hang_up(decode.now, GATEWAY);
-    decode.run_ms(29_000);
-    let (log, _) = adopt(&mut decode, request.reservation());
-    assert_eq!(log, request.answer(), "the log was dropped early");
-}
-
-fn leave_40_mib_of_logs(decode: &mut Solo) {
-    let later = Request::new(2, 10, 1);
-    for number in 100..180 {
-        let reserve = Reserve {
-            attempt: AttemptId(1000 + u64::from(number)),
-            key: RequestKey([number; 16]),
-            stream: StreamId(1000 + u64::from(number)),
-            earlier: SealedLog(vec![0; 512 << 10]),
-            ..later.reservation()
-        };
-        decode.reserve(OTHER_GATEWAY, reserve, &sealed_pages(&later.prompt));
-        decode.run_ms(50);
-    }
-}
-
-#[test]
-fn a_tenants_later_streams_do_not_push_out_its_orphan() {
-    let (mut decode, request) = streaming();
-    decode.machine.worker.hang_up(decode.now, GATEWAY);
-    leave_40_mib_of_logs(&mut decode);
-    let (log, _) = adopt(&mut decode, request.reservation());
-    assert_eq!(log, request.answer()[..5], "the log was dropped early");
-}
-
-#[test]
-fn a_log_is_kept_for_as_long_as_its_gateway_says_that_it_is_being_read() {
-    let (mut decode, request) = streaming();
-    for _ in 0..5 {
-        decode.run_ms(30_000);
-        decode.call(GATEWAY, Call::Keep(request.reservation().stream, None));
-    }
-    leave_40_mib_of_logs(&mut decode);
-    let (log, _) = adopt(&mut decode, request.reservation());
-    assert_eq!(log, request.answer(), "the log was dropped early");
-    decode.run_ms(63_000);
-    assert_eq!(adopt(&mut decode, request.reservation()).0, []);
-}
