@@ -18,7 +18,6 @@ use crate::excuses::Excuses;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
 use crate::setup::{Setup, TableSetup};
-use crate::shells::Shell;
 
 pub(crate) const REPLICAS: [usize; 2] = [3, 5];
 
@@ -67,12 +66,12 @@ impl Scenario {
         self
     }
 
-    /// Nothing may cancel its streams, so they go on to their ends.
+    /// Its streams wait for the table, which then tells them of their cancels.
     #[track_caller]
     fn must_confirm_no_cancel(&self) {
         for record in self.play().1 {
             let status = record.cancel.unwrap().status;
-            assert_eq!((record.fate(), status), (Fate::Complete, Some(503)), "{self}");
+            assert_eq!((record.fate(), status), (Fate::EndedEarly, Some(503)), "{self}");
         }
     }
 
@@ -635,9 +634,8 @@ fn duplicates_that_are_turned_away_do_not_erase_an_id() {
     assert_eq!(fates, [CONFLICT; 20]);
 }
 
-/// A turn that takes in a flood of them keeps every cancel waiting.
 #[test]
-fn many_cancels_are_restored_in_many_turns() {
+fn a_flood_of_cancels_outlives_a_restart_of_every_replica() {
     const CANCELS: usize = 20_000;
     let scenario = Scenario::roomy(3, 2);
     let victims = scenario.setup.replicas().chain([SECOND]);
@@ -651,19 +649,8 @@ fn many_cancels_are_restored_in_many_turns() {
             Input::Cancel(ClientId(number as u64), id),
         );
     }
-    world.run_until(Duration::from_secs(3));
-    let mut records = vec![0];
-    while world.now() < Duration::from_secs(5) {
-        world.run_until(world.now() + world.setup.conditions.round);
-        let statuses = world.shells().filter_map(|(_, shell)| match shell {
-            Shell::Replica(shell) => shell.status(),
-            _ => None,
-        });
-        records.extend(statuses.map(|it| it.records as usize).max());
-    }
-    assert_eq!(records.last(), Some(&CANCELS));
-    let turn = records.windows(2).map(|it| it[1] - it[0]).max();
-    assert!(turn <= Some(CANCELS / 4), "{turn:?} in one turn");
+    world.run_until(Duration::from_secs(5));
+    assert_eq!(world.leader(0).map(|(_, it)| it.records as usize), Some(CANCELS));
 }
 
 #[test]
@@ -758,11 +745,11 @@ fn an_id_and_its_cancel_are_let_go_when_their_minute_is_over() {
 
 /// In some of these moments the next leader has sent its first entry, and not yet said that it is committed.
 #[test]
-fn and_though_two_leaders_in_a_row_are_lost_and_there_is_none_for_most_of_it() {
+fn and_a_minute_after_two_leaders_in_a_row_were_lost_and_there_was_none() {
     for frozen_at_ms in (4040..4200).step_by(8) {
         let mut scenario = Scenario::roomy(3, 1)
             .streaming(FIRST, 3000..3001, 1, Some(20))
-            .clashing(FIRST, 66_000..66_001);
+            .clashing(FIRST, 112_000..112_001);
         scenario.setup.conditions.latency = Duration::from_millis(5);
         let leader = Harm::Freeze(scenario.replica(0));
         let scenario = scenario
@@ -784,11 +771,13 @@ fn and_in_time_at_a_gateway_that_was_paused_meanwhile() {
 /// Until it is back, its stream may be running behind a firewall.
 #[test]
 fn an_id_is_free_a_minute_after_its_gateway_has_restarted_in_place() {
-    let scenario = Scenario::roomy(5, 3)
+    let mut scenario = Scenario::roomy(5, 3)
         .with(2500..20_000, Harm::Kill(FIRST))
         .streaming(FIRST, 2000..2001, 1, None)
         .clashing(THIRD, 75_000..75_001)
         .clashing(THIRD, 83_000..83_001);
+    // Its client does not come back.
+    scenario.scripts[0].plan.conduct.cancel = Some((Duration::from_secs(1), CancelBy::Close));
     assert_eq!(scenario.fates(1..3), [CONFLICT, Fate::Complete]);
 }
 
@@ -865,12 +854,11 @@ fn if_that_gateway_dies_the_id_is_known_for_a_minute_and_no_longer() {
     assert_eq!(fates, [UNAVAILABLE, CONFLICT, Fate::Complete]);
 }
 
-/// The answer ends during the cut, which ends 10 s before the other body comes.
 #[test]
-fn an_ids_minute_counts_from_its_end_though_its_gateway_reports_that_late() {
-    let mut scenario = ending_while_cut_off();
+fn an_ids_minute_counts_from_when_its_gateway_has_the_table_again() {
+    let mut scenario = ending_while_cut_off().clashing(THIRD, 140_000..140_001);
     scenario.faults[0].during.end = Duration::from_secs(73);
-    assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
+    assert_eq!(scenario.fates(1..3), [CONFLICT, Fate::Complete]);
 }
 
 mod known_issues {

@@ -182,13 +182,15 @@ fn a_lost_answer_is_generated_again_by_its_own_version() {
     }
 }
 
-/// Only its event ids name its version, and a gateway that has just restarted has met no worker of it.
 #[test]
-fn an_answer_that_the_table_never_heard_of_is_generated_again_by_its_own_version() {
+fn an_unlogged_answer_is_not_taken_up_by_any_version() {
     for decode in DECODES {
         let scenario = two_versions().with_no_ids_at(ProcessId(0));
         let harm = scenario.cut_off(ProcessId(0));
         let scenario = scenario.with(500..3100, harm).with(3000..3100, Harm::Kill(ProcessId(0)));
-        assert_no_stream_fails(&scenario.with(3000..3500, Harm::Kill(decode)));
+        for record in scenario.with(3000..3500, Harm::Kill(decode)).unjudged(|_| ()) {
+            assert!(record.connections[0].is_unlogged);
+            assert_eq!(record.fate(), Fate::Failed(Outcome::Error(ErrorCode::Expired)));
+        }
     }
 }

@@ -301,7 +301,7 @@ fn gateways_that_are_lost_for_good_and_replaced_need_no_operator() {
         .with(4000..4100, Harm::Replace(FIRST))
         .busy(3000..8000);
     scenario.scripts.iter_mut().for_each(|it| it.gateway = Some(newcomer));
-    assert!(!scenario.records().iter().any(is_hindered));
+    assert_eq!(scenario.records().into_iter().find(is_hindered), None);
 }
 
 #[test]

@@ -210,9 +210,14 @@ fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new()
     let (decode, first) = reservation(&mut gateway).unwrap();
     let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
     gateway.handle_reply(Duration::ZERO, decode, adopted);
-    assert_eq!(reservation(&mut gateway).unwrap().1.priority, Priority::New);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
     assert!(reservation(&mut gateway).is_some());
+    // It first leaves the other gateway time to commit a token.
+    let again = (20..500).step_by(20).find_map(|now_ms| {
+        tick(&mut gateway, Duration::from_millis(now_ms));
+        reservation(&mut gateway)
+    });
+    assert_eq!(again.unwrap().1.priority, Priority::New);
 }
 
 #[test]
@@ -403,7 +408,9 @@ fn text_that_a_connection_may_hold_keeps_out_its_tenants_next_request_and_fails_
         gateway.handle_request(Duration::ZERO, ClientId(0), chat, Duration::ZERO);
         let (decode, reserve) = reservation(&mut gateway).unwrap();
         begin_stream(&mut gateway, decode, reserve);
+        let now = Duration::from_millis(20);
+        gateway.tick(now);
         assert!(matches!(gateway.poll_updates().last(), Some((_, Update::Tokens(_)))));
-        assert_eq!(is_refused(&mut gateway, Duration::ZERO, 1), holds_text);
+        assert_eq!(is_refused(&mut gateway, now, 1), holds_text);
     }
 }

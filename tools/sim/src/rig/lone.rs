@@ -21,6 +21,8 @@ pub struct Lone {
     table: Group,
     /// Another gateway's client of the same table, which does only what the test has it do.
     other: baton_ids::Client,
+    /// How far that one's clock is ahead, since it has waited for its appends to leave.
+    other_lead: Duration,
     /// Nothing reaches the table.
     pub is_cut_off: bool,
     /// The latest time that it has been told.
@@ -37,6 +39,7 @@ impl Default for Lone {
             gateway: gateway_with(me, client),
             table: Group::confirmed(now),
             other: table_client(&other, LeaseId::new(2), 1, 1),
+            other_lead: Duration::ZERO,
             is_cut_off: false,
             now,
             actions: Vec::new(),
@@ -56,7 +59,7 @@ impl Lone {
     /// The other gateway holds that ID, with that body if the table lets it.
     pub fn open_at_peer(&mut self, chat: &Chat) {
         let opening = Opening { body: Some(chat.body), ..Opening::default() };
-        self.other.open(self.now, id_of(chat), opening).expect("it has a lease");
+        self.other.open(self.now + self.other_lead, id_of(chat), opening).expect("it has a lease");
         self.exchange(self.now);
     }
 
@@ -88,9 +91,10 @@ impl Lone {
         self.other.set_hint(run, hint);
         self.other.append(run, tokens, &[], finish, 0);
         while self.table.table().summary(chat.key).is_none_or(|it| it.beginning.is_none()) {
-            self.exchange(self.other.wake_at().expect("it has an append to send"));
+            self.other_lead += Duration::from_millis(1);
+            self.exchange(self.now);
         }
-        self.other.close(self.now, chat.key);
+        self.other.close(self.now + self.other_lead, chat.key);
         self.exchange(self.now);
     }
 
@@ -144,7 +148,7 @@ impl Lone {
                     action => self.actions.push(action),
                 }
             }
-            for action in self.other.poll_actions(now) {
+            for action in self.other.poll_actions(now + self.other_lead) {
                 if let baton_ids::Action::Send(_, call) = action {
                     self.table.handle_call(now, OTHER, call);
                 }
@@ -156,7 +160,7 @@ impl Lone {
             for (caller, reply) in replies {
                 match caller {
                     GATEWAY => self.gateway.handle_table_reply(now, 0, reply),
-                    _ => self.other.handle_reply(now, 0, reply),
+                    _ => self.other.handle_reply(now + self.other_lead, 0, reply),
                 }
             }
         }

@@ -30,6 +30,7 @@ fn a_gateway_that_never_saw_a_request_can_resume_it() {
     let original = open_and_stream(&mut first, "only");
     let resume_after = first.answers[&original].cursor.map(|cursor| cursor.id());
     with_each_fence(2, |mut rig| {
+        rig.gateway.give_to_peer(&chat("only", 2), "lost", (&first.answers[&original].words, None));
         let resumed = rig.open(Chat { resume_after, ..chat("only", 2) });
         rig.finish(&[resumed]);
     });
