@@ -179,7 +179,8 @@ fn a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel() {
     // Its client's machine may stall for 50 ms.
     let limit = CANCEL_LIMIT - Duration::from_millis(70);
     let refused = records.iter().filter(|it| it.first_token().is_none());
-    assert!(refused.map(|it| it.ended() - it.due).max().unwrap() < limit);
+    let slowest = refused.max_by_key(|it| it.ended() - it.due).unwrap();
+    assert!(slowest.ended() - slowest.due < limit, "{slowest:?}");
 }
 
 #[test]

@@ -173,24 +173,42 @@ fn with_a_mistake_in_the_rule_an_answer_is_spliced_or_has_two_ends() {
 fn zz_survey() {
     use rayon::prelude::*;
     let n: u64 = std::env::var("N").unwrap().parse().unwrap();
-    let g = [InGateway::TakeAnyRunsOutcome, InGateway::KeepTailAfterLoss, InGateway::AdoptUnchecked].map(|it| (Mistake::Gateway(it), SAMPLING_SEEDS_FROM));
-    let t = [RuleMistake::CheckOnlyThePosition, RuleMistake::AppendAfterTheEnding].map(|it| (Mistake::Table(it), SAMPLING_SEEDS_FROM));
-    let r = [InReplica::PlainRaft, InReplica::TrustAnyProof, InReplica::CountItself, InReplica::CountAnyAnswer, InReplica::NoLives, InReplica::VoteForAnyLog, InReplica::KeepOldTerm].map(|it| (Mistake::Replica(it), DISK_SEEDS.start));
+    let g =
+        [InGateway::TakeAnyRunsOutcome, InGateway::KeepTailAfterLoss, InGateway::AdoptUnchecked]
+            .map(|it| (Mistake::Gateway(it), SAMPLING_SEEDS_FROM));
+    let t = [RuleMistake::CheckOnlyThePosition, RuleMistake::AppendAfterTheEnding]
+        .map(|it| (Mistake::Table(it), SAMPLING_SEEDS_FROM));
+    let r = [
+        InReplica::PlainRaft,
+        InReplica::TrustAnyProof,
+        InReplica::CountItself,
+        InReplica::CountAnyAnswer,
+        InReplica::NoLives,
+        InReplica::VoteForAnyLog,
+        InReplica::KeepOldTerm,
+    ]
+    .map(|it| (Mistake::Replica(it), DISK_SEEDS.start));
     std::panic::set_hook(Box::new(|_| ()));
-    for (m, first) in g.into_iter().chain(t).chain(r).chain([(Mistake::NoLeaseCheck, TABLE_SEEDS_FROM)]) {
-        let found: Vec<_> = (first..first + n).into_par_iter().filter_map(|seed| {
-            let mut s = Scenario::from_seed(seed);
-            if first == DISK_SEEDS.start && !s.faults.iter().any(|it| matches!(it.harm.unaimed(), Harm::LoseDisk(..))) { return None }
-            s.setup.table.mistake = Some(m);
-            let p = match panic::catch_unwind(|| s.run(false)) { Ok(r) => r.problems, Err(p) => vec![p.downcast_ref::<String>().cloned().unwrap_or("panic".into())] };
-            Some((seed - first, p.last()?.chars().take(36).collect::<String>()))
-        }).collect();
+    for (m, first) in
+        g.into_iter().chain(t).chain(r).chain([(Mistake::NoLeaseCheck, TABLE_SEEDS_FROM)])
+    {
+        let found: Vec<_> = (first..first + n)
+            .into_par_iter()
+            .filter_map(|seed| {
+                let mut s = Scenario::from_seed(seed);
+                if first == DISK_SEEDS.start
+                    && !s.faults.iter().any(|it| matches!(it.harm.unaimed(), Harm::LoseDisk(..)))
+                {
+                    return None;
+                }
+                s.setup.table.mistake = Some(m);
+                let p = match panic::catch_unwind(|| s.run(false)) {
+                    Ok(r) => r.problems,
+                    Err(p) => vec![p.downcast_ref::<String>().cloned().unwrap_or("panic".into())],
+                };
+                Some((seed - first, p.last()?.chars().take(36).collect::<String>()))
+            })
+            .collect();
         println!("{m:?}: {} {:?}", found.len(), &found[..found.len().min(5)]);
     }
-}
-#[test]
-#[ignore]
-fn zz_a() {
-    let scenario = Scenario::roomy(3, 4).with(900..1000, Harm::Kill(crate::cancel_tests::FIRST));
-    for r in scenario.asking(1001..1040, None).only_at_first().records() { if r.fate() != baton_lab::record::Fate::Complete { println!("{:?}", r.connections); } }
 }

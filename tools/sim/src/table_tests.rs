@@ -580,20 +580,19 @@ fn an_answer_that_cannot_be_retried_from_its_start_says_that_it_is_unlogged() {
     assert_eq!(record.connections[1].outcome, Outcome::Error(ErrorCode::Expired));
 }
 
+/// Its open is answered, so it next needs the table at its first token.
+#[test]
+fn a_long_prompt_that_is_admitted_just_as_the_table_is_lost_is_refused_within_150_ms() {
+    let mut scenario = Scenario::roomy(3, 2).asking(990..991, None);
+    scenario.scripts[0].plan.prompt =
+        vec![baton_lab::traffic::Part::Words { seed: 1, count: 10_000 }];
+    let record = &scenario.losing_every_replica(1000..9000).records()[0];
+    assert_eq!(record.fate(), UNAVAILABLE);
+    assert!(record.ended() <= Duration::from_millis(1150), "its refusal was late");
+}
+
 mod known_issues {
     use super::*;
-
-    /// Its open is answered, so it next needs the table at its first token.
-    #[test]
-    #[should_panic(expected = "its refusal was late")]
-    fn a_long_prompt_that_is_admitted_just_as_the_table_is_lost_is_refused_within_150_ms() {
-        let mut scenario = Scenario::roomy(3, 2).asking(990..991, None);
-        scenario.scripts[0].plan.prompt =
-            vec![baton_lab::traffic::Part::Words { seed: 1, count: 10_000 }];
-        let record = &scenario.losing_every_replica(1000..9000).records()[0];
-        assert_eq!(record.fate(), UNAVAILABLE);
-        assert!(record.ended() <= Duration::from_millis(1150), "its refusal was late");
-    }
 
     /// A lost packet holds up one way of one link for 200 ms. Each of the leader's loses two a second.
     #[test]

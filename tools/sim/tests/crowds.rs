@@ -350,7 +350,13 @@ fn a_gateway_that_is_behind_takes_a_resume_only_if_a_fault_has_ended_its_stream(
         for action in Vec::from_iter(gateway.poll_actions()) {
             let Action::Call(link, Call::Detach(detach)) = action else { continue };
             let (start, follows) = (first.tokens, *first.blocks.last().unwrap());
-            let log = Some(ParkedLog { start, follows, tokens: vec![TokenId(1)], finish: None, logprobs: None });
+            let log = Some(ParkedLog {
+                start,
+                follows,
+                tokens: vec![TokenId(1)],
+                finish: None,
+                logprobs: None,
+            });
             let is_orphan = is_orphan == Some(true);
             let reply = Reply::Detached { attempt: detach.attempt, log, goes_on: false, is_orphan };
             gateway.handle_reply(Duration::ZERO, link, reply);

@@ -84,6 +84,11 @@ impl Client {
         self.shard(key).is_in_reach(now)
     }
 
+    /// Whether it no longer does. A gateway that has just started may have its lease within an open's wait.
+    pub fn has_lost_reach(&self, now: Duration, key: RequestKey) -> bool {
+        self.shard(key).is_ready() && !self.is_in_reach(now, key)
+    }
+
     pub fn reaches_all_shards(&self, now: Duration) -> bool {
         self.shards.iter().all(|it| it.is_in_reach(now))
     }

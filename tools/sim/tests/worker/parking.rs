@@ -156,4 +156,3 @@ fn nor_for_a_silent_gateway_once_its_stream_has_ended() {
     decode.run_ms(2000);
     assert!(decode.machine.worker.is_drained());
 }
-
