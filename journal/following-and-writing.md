@@ -19,7 +19,7 @@ They took 27 files, most of them `impl Request` blocks that shared its fields, a
 | How does a request become unlogged? | Change its key inside the gateway. Submit it again | Submit it again. The ID is in the response's head, its envelope, its usage line and the key of each choice, and choices would have had to agree on changing. The price is a second, cached prefill for those that were in flight, and a cap on `cached_tokens` that the second try carries over |
 | When does a follower take over? | By the table's `idle_for` at every read. By its own clock | `idle_for` only at the open, and then its own clock, while the table commits. With the first, a gateway that had just lost a paused stream would see a long idle time and take it straight back |
 | What ends a run? | A lost append, or a decode that has given the stream to another. Only a lost append | Only the table: see the wrong guesses |
-| Does a waiting writer notice that another has gone on? | Only at its next append. It reads | It reads once a second while it has no stream. Otherwise a request that found no worker would hang beside a finished answer |
+| Does a waiting writer notice that another has gone on? | Only at its next append. It reads | It reads while it has no stream: once a second, or after a quarter of the time for which it may have had a rival. At every tick, a lost zone's 130,000 resumes would make 6 million reads a second while they wait for workers. With no reads, a request that found no worker would hang beside a finished answer |
 | When does a retry get its status? | With the first token that it can read. Once workers admit it | At once if the answer has a writer or an ending, and otherwise on admission. A stream that has begun is never refused, so hanging up and resuming would have been a way past admission |
 | How many duplicates at one gateway? | Eight, and the oldest gives way. Any number. A bound | 256, and then `busy`. Several events walk all of a request's clients, so any number would be quadratic |
 | How far has a killed gateway written? | What it handed to its clients' threads. A shared counter. A message | A message for every 8 tokens, and only with a usage log. The first would bill a stalled reader for what it was never sent, and the second costs a cache miss for each token on two cores |

@@ -34,6 +34,10 @@ const READ_INTERVAL: Duration = Duration::from_millis(10);
 /// A writer with nothing to append reads this often, in case another gateway has gone on meanwhile.
 const IDLE_READ_INTERVAL: Duration = Duration::from_secs(1);
 
+/// One that may have a rival reads after this part of the time for which it has had one. So it soon sees that
+/// rival's tokens, and a zone's resumes do not flood the table while they wait for workers.
+const RIVAL_READ_DIVISOR: u32 = 4;
+
 /// A read that has had no reply for this long is made again.
 const READ_TIMEOUT: Duration = Duration::from_millis(150);
 
@@ -79,6 +83,8 @@ struct View {
     /// Its own last run lost here. So the log has a writer, whatever a replica that lags may say.
     lost_at: Option<u32>,
     lost_runs: u8,
+    /// Since when another run may have been racing its own, which has not won since.
+    raced_since: Option<Duration>,
     stall: Duration,
     /// No append has won since one found no room.
     lacks_room: bool,
@@ -113,6 +119,7 @@ impl<R: Copy + PartialEq> Commits<R> {
             idle: Duration::ZERO,
             lost_at: None,
             lost_runs: 0,
+            raced_since: None,
             stall: STALL_MIN,
             lacks_room: false,
             read_at: Duration::ZERO,
@@ -147,7 +154,7 @@ impl<R: Copy + PartialEq> Commits<R> {
             || (self.run().is_some() && !self.view.lacks_room)
     }
 
-    /// Whether another gateway was writing the answer when this one last looked.
+    /// Whether another gateway was writing the answer when this one last followed it.
     pub(super) fn has_another_writer(&self) -> bool {
         self.view.has_writer
     }
@@ -216,14 +223,14 @@ impl<R: Copy + PartialEq> Commits<R> {
             view.idle += passed.min(READ_TIMEOUT);
         }
         // A replica that lags says nothing new.
-        if length >= known {
-            view.has_writer = sight.has_writer && (is_following || view.has_writer);
+        if is_following && length >= known {
+            view.has_writer = sight.has_writer;
         }
         if is_following && (length > known || is_committing) {
             self.waiting_since = now;
         }
-        let is_watching = is_following || view.has_writer;
-        view.next_read_at = now + if is_watching { READ_INTERVAL } else { IDLE_READ_INTERVAL };
+        view.next_read_at =
+            now + if is_following { READ_INTERVAL } else { view.writers_read_interval(now) };
     }
 
     /// A follower's log has been read up to there.
@@ -247,9 +254,8 @@ impl<R: Copy + PartialEq> Commits<R> {
     /// That run is to go on from what is committed.
     pub(super) fn begin(&mut self, now: Duration, run: R) {
         self.role = Role::Writing { run, appended: self.length, has_won: false };
-        if !self.view.has_writer {
-            self.view.next_read_at = now + IDLE_READ_INTERVAL;
-        }
+        self.view.raced_since = (self.length > 0).then_some(now);
+        self.view.next_read_at = now + self.view.writers_read_interval(now);
     }
 
     pub(super) fn run(&self) -> Option<R> {
@@ -276,7 +282,7 @@ impl<R: Copy + PartialEq> Commits<R> {
         if *own != run {
             return None;
         } else if !std::mem::replace(has_won, true) {
-            (self.view.has_writer, self.view.lacks_room) = (false, false);
+            (self.view.raced_since, self.view.lacks_room) = (None, false);
         }
         self.length = length as u32;
         Some(now - std::mem::replace(&mut self.waiting_since, now))
@@ -286,7 +292,7 @@ impl<R: Copy + PartialEq> Commits<R> {
     /// returns until when it is to leave that one alone.
     pub(super) fn give_way(&mut self, now: Duration) -> Duration {
         if let Role::Writing { has_won, .. } = &mut self.role {
-            (*has_won, self.view.has_writer, self.view.next_read_at) = (true, true, now);
+            (*has_won, self.view.raced_since, self.view.next_read_at) = (true, Some(now), now);
         }
         now + self.view.patience()
     }
@@ -320,6 +326,13 @@ impl View {
 
     fn patience(&self) -> Duration {
         self.stall * (1 << self.lost_runs)
+    }
+
+    fn writers_read_interval(&self, now: Duration) -> Duration {
+        let interval = |since: Duration| (now - since) / RIVAL_READ_DIVISOR;
+        self.raced_since
+            .map_or(IDLE_READ_INTERVAL, interval)
+            .clamp(READ_INTERVAL, IDLE_READ_INTERVAL)
     }
 
     fn take_read(&mut self, now: Duration) -> Step {

@@ -131,10 +131,25 @@ fn a_writer_whose_stream_is_taken_keeps_its_run_and_watches_the_log() {
     assert!(it.commits.committed(it.now, 1, 3).is_some());
     for _ in 0..3 {
         assert_eq!(it.commits.step(it.now, false), Step::Read);
-        it.commits.saw(it.now, Sight { length: 3, has_writer: true }, true);
+        it.commits.saw(it.now, Sight { length: 3, has_writer: false }, true);
         it.now += TICK;
     }
     assert_eq!(it.commits.append(it.now, 4), Some((1, 3)));
+}
+
+#[test]
+fn a_run_that_waits_for_workers_reads_ever_less_often() {
+    let mut it = Request::opened(5, true);
+    it.commits.begin(it.now, 1);
+    let mut reads = [0; 5];
+    while let Some(count) = reads.get_mut(it.now.as_secs() as usize / 2) {
+        if it.commits.step(it.now, false) == Step::Read {
+            it.commits.saw(it.now, Sight { length: 5, has_writer: true }, true);
+            *count += 1;
+        }
+        it.now += TICK;
+    }
+    assert!((15..25).contains(&reads[0]) && reads[4] == 2, "{reads:?}");
 }
 
 #[test]
