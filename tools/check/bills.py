@@ -121,7 +121,7 @@ class Bills:
         for (_, answer), requests in by_answer.items():
             self.check("U4", len(requests) == 1, 0, lambda: f"{requests} share the answer {answer}")
         for a, b in (pair for entries in by_id.values() for pair in itertools.pairwise(entries)):
-            if b.lines[0].at < a.at + 59 or b.spans[0][0]:
+            if b.spans[0][0] or not self.judge.samples.is_free((b.tenant, b.id), a.lines[0].at, b.lines[0].at):
                 self.check("U4", a.answer == b.answer, b.lines[0].at,
                            lambda: f"{a.id} is billed twice: as {a.answer} {a.spans} at {a.gateway} until {a.at:.3f}, and as {b.answer} {b.spans} at {b.gateway}")
 

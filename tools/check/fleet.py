@@ -68,7 +68,7 @@ class Node:
 
     async def boot(self):
         """Its holder keeps its namespace for as long as the machine has power. If the fleet samples, that is its engine."""
-        has_engine = self.fleet.sampled and self.role in ("gateway", "prefill", "decode")
+        has_engine = self.fleet.stand_in and self.role in ("gateway", "prefill", "decode")
         holder = [sys.executable, "-B", sampler.__file__, str(self.number)] if has_engine else ["sleep", "infinity"]
         self.holder = subprocess.Popen(["unshare", "--net", *holder])
         while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -79,6 +79,10 @@ class Node:
         await shell(*self.inside(), "ip", "-batch", "-", input=f"link set lo up\naddr add {self.ip}/24 dev eth0\nlink set eth0 up\n"
                     f"route add default via 10.9.{n}.1\n")
         await shell("ip", "link", "set", f"v{n}", "up")
+
+    @property
+    def disk(self) -> Path:
+        return self.fleet.directory / f"{self.name}.disk"
 
     def inside(self):
         return ["nsenter", "--target", str(self.holder.pid), "--net"]
@@ -158,9 +162,12 @@ class Node:
 class Fleet:
     def __init__(self, history, directory, baton, random, gateways=3, prefill=2, decode=4, etcd=False, pages=20000, page_bytes=256,
                  profile="quillmark", threads=2, itl="50ms", cores=None, worker_flags=(), replicas=3, lease=600, reserves=0, host_pages=0, context=None,
-                 zones=0, models=None, usage_log="shared", usage_buffer=None, sampled=False, **facts):
-        """`models` has each one's numbers of prefills and decodes. Gateways have a `shared` usage log, their `own`, or none."""
-        self.models, self.sampled = models or {}, sampled
+                 zones=0, models=None, usage_log="shared", usage_buffer=None, sampled=False, stand_in=False, **facts):
+        """`models` has each one's numbers of prefills and decodes. Gateways have a `shared` usage log, their `own`, or none.
+
+        With `sampled`, the fake model samples. With `stand_in`, an engine that samples stands in for vLLM.
+        """
+        self.models, self.sampled, self.stand_in = models or {}, sampled or stand_in, stand_in
         served = [[name for name, counts in self.models.items() for _ in range(counts[stage])] for stage in (0, 1)]
         prefill, decode = map(len, served) if models else (prefill, decode)
         self.history, self.directory, self.baton, self.random, self.nodes = history, directory, baton, random, {}
@@ -183,9 +190,9 @@ class Fleet:
         self.usage_log, self.usage_buffer, self.usage = usage_log, usage_buffer, directory / "usage"
         self.etcd = Node(self, "etcd", "etcd") if etcd else None
         self.control, self.spare = Node(self, "control", "control"), Node(self, "spare", "spare")
-        self.worker_flags = ["--pages", pages, "--page-bytes", page_bytes, "--profile", profile, "--itl-objective", itl, "--faults", *worker_flags]
-        self.engine = ["--vllm", f"http://127.0.0.1:{sampler.PORT}"] * sampled
-        if sampled:
+        self.worker_flags = ["--pages", pages, "--page-bytes", page_bytes, "--profile", profile, "--itl-objective", itl, "--faults", *worker_flags, *["--sampled"] * sampled]
+        self.engine = ["--vllm", f"http://127.0.0.1:{sampler.PORT}"] * stand_in
+        if stand_in:
             self.worker_flags, worker_flags = [*self.engine, "--itl-objective", "100ms"], ()
         self.context = ["--max-model-len", context] * bool(context)
         self.worker_flags += self.context + ["--host-pages", host_pages] * bool(host_pages)
@@ -195,7 +202,7 @@ class Fleet:
         self.hidden = {gateway: [] for gateway in self.gateways + self.reserves}
         history.add("fleet", nodes={node.name: node.role for node in self.known}, lease=lease, threads=threads, pages=pages, page_bytes=page_bytes, profile=profile, etcd=etcd,
                     flags=list(map(str, worker_flags)), drain_delay=1, drain_timeout=25, host_pages=host_pages, usage_log=usage_log, limits=LIMITS, weights=WEIGHTS,
-                    sampled=sampled,
+                    sampled=self.sampled, stand_in=stand_in,
                     zones={node.name: node.zone for node in self.known if node.zone}, models={node.name: node.model for node in self.workers if node.model}, **facts)
 
     def command(self, node):
@@ -213,7 +220,7 @@ class Fleet:
         if node.model:
             command += ["--served-model-name", node.model, "--model-seed", node.seed]
         if node.role == "ids":
-            return command + self.ids + ["--ordinal", self.replicas.index(node), "--lease", f"{self.lease}s"]
+            return command + self.ids + ["--ordinal", self.replicas.index(node), "--lease", f"{self.lease}s", "--data-dir", node.disk]
         if node.role != "gateway":
             return command + ["--secret-file", self.directory / "secret", *self.worker_flags]
         if self.usage_log:
@@ -250,6 +257,7 @@ class Fleet:
             first = [*self.all_but(), self.control]
             for node in self.random.sample(first, len(first)):
                 node.start()
+            assert await self.found() == 0, "the first table could not be founded"
             ready = await asyncio.gather(*(node.until_ready(30) for node in self.running))
             assert all(ready), f"the fleet did not start: see the logs in {self.directory}"
             assert await self.confirm(none_lost=True) == 0, "the first table could not be confirmed"
@@ -267,11 +275,14 @@ class Fleet:
         self.history.add(kind, start=start, end=self.history.now(), code=done.returncode, text=done.stderr[-300:], **facts)
         return done.returncode
 
+    async def found(self, discard: bool = False) -> int:
+        return await self.operate("init", ["ids", "init", *["--discard"] * discard], discard=discard)
+
     async def confirm(self, none_lost):
         """The word must be true, so it waits until the table has every gateway's lease."""
         for _ in range(200):
             leases = (await (await self.leader()).table() or {}).get("leases", [])
-            if {lease["name"] for lease in leases if lease["has_restored"]} >= {gateway.name for gateway in self.gateways}:
+            if {lease["name"] for lease in leases} >= {gateway.name for gateway in self.gateways}:
                 return await self.operate("confirm", ["ids", "confirm", *["--none-lost"] * none_lost], none_lost=none_lost)
             await asyncio.sleep(0.05)
 
@@ -345,8 +356,8 @@ class Fleet:
         for node in self.nodes.values():
             for process in filter(None, (node.process, node.holder)):
                 process.kill()
-        for name in ("etcd", "etcd.old"):
-            shutil.rmtree(self.directory / name, ignore_errors=True)
+        for folder in (self.directory / "etcd", *self.directory.glob("*.disk"), *self.directory.glob("*.old")):
+            shutil.rmtree(folder, ignore_errors=True)
 
     async def read_usage(self, words):
         """Records every line of the usage log, and what `baton usage` makes of them: in all, and in two periods."""
@@ -388,6 +399,23 @@ class Fleet:
     async def kill(self, node, down=0.0):
         with self.fault("kill", [node]):
             await node.kill()
+            await self.come_back(node, down)
+
+    async def change_disk(self, node: Node, how: str, down: float = 0.0) -> None:
+        """A replica comes back with a disk that is `empty`, `damaged`, or `old`: as it was at an earlier change."""
+        old = node.disk.with_suffix(".old")
+        with self.fault("kill", [node], how=f"{how} disk"):
+            await node.kill()
+            if not old.exists():
+                await shell("cp", "-a", "--sparse=always", node.disk, old)
+            if how == "damaged":
+                with max((path for path in node.disk.rglob("*") if path.is_file()), key=lambda path: path.stat().st_size).open("r+b") as file:
+                    file.seek(self.random.randrange(file.seek(0, os.SEEK_END)))
+                    file.write(self.random.randbytes(64))
+            else:
+                await shell("rm", "-r", node.disk)
+            if how == "old":
+                await shell("cp", "-a", "--sparse=always", old, node.disk)
             await self.come_back(node, down)
 
     async def relocate(self, node, down, lag):

@@ -20,7 +20,7 @@ PROMPT = 0.2  # P2
 REFUSAL = 0.15  # I2
 SILENCE = 10  # A9
 RECOVERY = 10 * bool(grounds.RECOVERING)  # F3: how long a fault may be felt after it has healed
-STATUSES = {"invalid_request": 400, "invalid_api_key": 401, "conflict": 409, "superseded": 409, "too_large": 413, "busy": 429,
+STATUSES = {"invalid_request": 400, "invalid_api_key": 401, "conflict": 409, "expired": 409, "too_large": 413, "busy": 429,
             "cancelled": 499, "integrity": 500, "unavailable": 503, "timeout": 504}
 REFUSALS = ("busy", "unavailable")
 HELD = ("requests_open", "request_bytes", "http_charged_bytes", "prefill_prompts", "transfers_outgoing", "streams_held")  # Gauges that an idle fleet has at zero.
@@ -71,20 +71,18 @@ class Judge:
         self.routes = {body.body: body.route for body in self.of["body"]}
         self.conns = sorted(self.of["conn"], key=lambda c: c.conn)
         self.by_id, self.cancels_by_id = defaultdict(list), defaultdict(list)
-        for c in self.conns:
-            self.digest(c)
-        self.firsts = {c.key[1]: c for c in self.conns if c.head and not c.id}
         for cancel in self.cancels:
             self.cancels_by_id[cancel.tenant, cancel.id].append(cancel)
+        for c in self.conns:
+            self.digest(c)
         self.places, self.long_conns = {}, [c for c in self.conns if len(c.texts) > 50]
         for c in self.conns:
             self.text(c)
         for c in self.conns:
-            for check in (self.shape, self.ending, self.timing, self.pauses, self.silence, self.after_a_cancel, self.under_a_known_id, self.resumed):
+            for check in (self.shape, self.ending, self.timing, self.pauses, self.silence, self.after_a_cancel, self.under_a_known_id, self.resumed, self.logged):
                 check(c)
         for cancel in self.cancels:
             self.cancel(cancel)
-        self.duplicates()
         self.nothing_is_lost()
         self.busy_in_time()
         self.cached_tokens()
@@ -125,7 +123,7 @@ class Judge:
         error = next((event for event in c.events if event[1] == "error"), None)
         c.code, c.message = error[2:4] if error else (None, "")
         c.is_done, c.is_over_limit = "done" in c.kinds, "tokens a minute" in c.message
-        c.is_made_up = str(c.key[1]).startswith("req-")
+        c.is_made_up, c.is_unlogged = str(c.key[1]).startswith("req-"), c.headers.get("x-baton-resumable") == "false"
         c.is_hog = c.tenant.startswith("hog")
         c.life = self.life(c.gateway, c.head or c.sent)
         self.by_id[c.key].append(c)
@@ -197,7 +195,7 @@ class Judge:
 
     def have_both_stages(self, workers: Iterable[str]) -> bool:
         """One elastic worker does both. Those of a real engine keep their roles."""
-        return len({self.fleet.nodes[name] for name in workers}) >= (1 if "elastic" in self.fleet.flags and not self.fleet.sampled else 2)
+        return len({self.fleet.nodes[name] for name in workers}) >= (1 if "elastic" in self.fleet.flags and not self.fleet.stand_in else 2)
 
     def is_of_the_list(self, f):
         return f.kind == "etcd" or f.nodes == ["etcd"]
@@ -286,16 +284,16 @@ class Judge:
         is_strangers = any(cancel.id == c.key[1] and cancel.tenant != c.tenant for cancel in self.cancels) if c.code == "cancelled" and not is_cancelled else False
         self.check("T3" if is_strangers else "C7", c.code != "cancelled" or is_cancelled, c.over, lambda: f"{describe()} had no cancel within its minute")
         self.check("C7", c.code != "timeout" or (c.timeout and c.over >= c.sent + c.timeout - 0.003), c.over, lambda: f"{describe()} had the deadline {c.timeout}")
-        if c.code == "superseded":
-            self.check("R2", any(o.body == c.body for o in others), c.over, lambda: f"{describe()} had no duplicate")
+        has_no_log = c.code in ("expired", "conflict") and c.status != 200 and self.excuses.has_no_log(c)
+        self.check("R9", c.code != "expired" or has_no_log, c.over, lambda: f"{describe()} had an answer that must still be kept")
         was_refused = lambda o: o.code in (*REFUSALS, "conflict") and o.status != 200 and o.is_stream and o.over < c.sent - 0.5 and (
             not self.near(c.sent, c.over) or not any(f.all & self.gateways and f.kind != "unlist" for f in self.near(o.sent, c.over, 1)))
         rivals = [o for o in others if o.body != c.body and not was_refused(o) and c.sent <= self.table.kept_until(o)]
-        is_right = c.code != "conflict" or c.is_foreign or (rivals and c.status != 200)
+        is_right = c.code != "conflict" or c.is_foreign or has_no_log or (rivals and c.status != 200)
         self.check("T3" if c.tenant == "eve" else "R5", is_right, c.over, lambda: f"{describe()}, after {'; '.join(map(self.name, others[:2]))}")
         self.check("M2", c.code != "integrity" or self.excuses.may_break_seals(c.over), c.over, describe)
         is_too_large = c.code == "too_large" and c.answer.prompt_tokens + c.answer.limit > 16 * (self.fleet.pages - 1)
-        self.check("A6", is_too_large or c.code in (None, "cancelled", "timeout", "superseded", "conflict", "integrity", *REFUSALS), c.over, describe)
+        self.check("A6", is_too_large or c.code in (None, "cancelled", "timeout", "expired", "conflict", "integrity", *REFUSALS), c.over, describe)
         self.check("F6", c.how != "left" or c.over - max([c.sent] + [event[0] for event in c.events]) < (15 if c.is_stream else 70), c.over, lambda: f"{describe()} hung")
 
         is_away, is_leaving = self.is_away(c.gateway, c.sent, c.end), self.is_leaving(c.gateway, c.sent, c.end)
@@ -306,7 +304,9 @@ class Judge:
             has_died = c.life.end <= c.end + 0.05 and c.life.how != "drained" or any(f.kind == "power" and c.gateway in f.nodes for f in self.near(c.sent, c.end, 0))
             promise = "D3" if drain else "A5" if c.paused else "B1" if c.is_batch else "T2" if c.is_hog else "F2" if getattr(self.fleet, "full", False) else "F1"
             is_right = not (is_broken or c.code in REFUSALS) or has_died or self.excuses.may_fail_in_mid_answer(c, drain)
-            self.check(promise, is_right, c.over, lambda: f"{describe()} failed in mid-answer")
+            has_a_duplicate = any(o.body == c.body and o.over > c.sent for o in others)
+            for it in [promise] + ["R2"] * has_a_duplicate:
+                self.check(it, is_right, c.over, lambda: f"{describe()} failed in mid-answer")
         elif drain and not is_away and (is_broken or c.status):
             is_early = c.over < drain.start + self.fleet.drain_delay - 0.1 and self.owed_by(c, drain) and not self.table.may_refuse(c)
             is_right = not is_broken and not (is_early and c.code in REFUSALS) or not (is_early or self.has_streams(c.gateway, c.sent, c.over))
@@ -320,17 +320,12 @@ class Judge:
             elif promise and c.code in REFUSALS and c.status != 200 and self.is_stalled(c.sent, c.over):
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
-                self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
+                self.check(promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need",
                            lambda: self.excuses.needless_refusal(c, promise))
 
     def refused_in_time(self, c):
         self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
         self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s", lambda: self.excuses.opened_before_the_loss(c))
-
-    def is_unheard_of(self, it):
-        """Was its ID made up by a gateway that could not reach the table? It is owed what any other is, and is counted apart as I7."""
-        first = self.firsts.get(it.id)
-        return bool(first) and self.table.is_out_of_reach(first.gateway, first.sent, first.head)
 
     def has_streams(self, gateway, start, end):
         return any(c.gateway == gateway and c.texts and c.texts[0][0] < start and c.texts[-1][0] > end + 0.1 and not c.paused for c in self.long_conns)
@@ -371,8 +366,7 @@ class Judge:
             self.in_time("P5", c.sent, limit, c.head or c.over, lambda: f"{self.name(c)} had no token or error for {(c.head or c.over) - c.sent:.3f} s")
             first = c.events[0][0] if c.events else c.over
             if c.status == 200 and not c.answer.stops:
-                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s",
-                             lambda: self.excuses.lost_its_log(c, first - limit))
+                self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s")
 
     def pauses(self, c):
         if not c.is_stream or not c.texts or c.paused or c.answer.stops:
@@ -396,7 +390,8 @@ class Judge:
             elif faults and all(f.kind == "drain" for f in faults):
                 self.in_time("D2", a, a + 0.5, b, describe)
             elif faults and all(self.spares_workers_of(f, c.gateway) and f.replicas for f in faults) and len(self.by_id[c.key]) == 1:
-                self.in_time("I1", a, a + 0.5, b, describe)
+                back = max([a] + [end for start, end in self.table.outages[c.gateway] if start <= b and end >= a and not c.is_unlogged])
+                self.in_time("I1", back, back + 0.5, b, describe)
             elif not self.near(b - 0.5, b):
                 self.in_time("F4", b - 0.5, b - 0.001, b, describe, lambda: self.excuses.paused_beside_retries(c, a, b))
 
@@ -430,7 +425,7 @@ class Judge:
             silences = [(a, b) for a, b in self.table.silences[o.gateway] if a < o.over and b > o.head]
             ended = min([o.over, *(life.end for life in self.lives[o.gateway] if life.end > o.sent and life.start < o.head)]
                         + [a + self.fleet.lease * 0.9 - 1 for a, _ in silences if self.table.may_have_lost_its_lease(o.gateway, o.over)])
-            if c.head > ended + MEMORY or self.excuses.may_forget(o):
+            if c.head > ended + MEMORY:
                 continue
             if any(p.body == c.body and p.status == 200 and p.conn < c.conn for p in self.by_id[c.key]):
                 continue
@@ -454,9 +449,23 @@ class Judge:
         faults = self.near(heard, end, 3)
         if all(self.spares_workers_of(f, None) or is_cut_off(f) for f in faults) and not getattr(self.fleet, "full", False) and not self.is_leaving(c.gateway, c.sent - 1, end):
             if c.code in REFUSALS and c.status != 200 and not self.table.may_refuse(c) and not self.is_stalled(c.sent, end):
-                self.check("I7" if self.is_unheard_of(c) else "R6", False, c.sent, lambda: f"{self.name(c)} could not resume at token {c.start // WIDTH}")
+                self.check("R6", False, c.sent, lambda: f"{self.name(c)} could not resume at token {c.start // WIDTH}")
             elif c.status == 200 or end - c.sent > 2:
                 self.in_time("R6", c.sent, c.sent + 2, end, lambda: f"{self.name(c)} took {end - c.sent:.3f} s to resume at token {c.start // WIDTH}")
+
+    def logged(self, c: SimpleNamespace) -> None:
+        """I7 and I8. With no table, only an unlogged answer goes on. No other is unlogged, and none is served twice."""
+        if c.is_unlogged and not c.id and self.is_stalled(c.sent, c.head):
+            self.void["I7"] += 1
+        elif c.is_unlogged:
+            self.check("I7", not c.id and self.table.is_out_of_reach(c.gateway, c.sent, c.head), c.sent, lambda: f"{self.name(c)} was unlogged without need")
+        elif any(o.is_unlogged for o in self.by_id[c.key]):
+            self.check("I7", c.status != 200, c.sent, lambda: f"{self.name(c)} was served under an unlogged answer's ID")
+        elif c.is_stream and c.texts and not c.paused and c.tenant not in self.fleet.limits and self.fleet.profile != "instant":
+            for start, end, is_frozen in self.table.lapses(c.gateway):
+                if not is_frozen and c.head < start < c.over and not self.is_away(c.gateway, start - 1, end) and not self.is_stalled(start, start + 1):
+                    late = [event[0] for event in c.texts if start + 1 < event[0] < end]
+                    self.check("I8", not late, start, lambda: f"{self.name(c)} got a token at {late[0]:.3f}, which no table can have had")
 
     # Several
 
@@ -472,7 +481,7 @@ class Judge:
             if k.status != 200 and self.is_stalled(k.sent, k.end):
                 self.void["C4"] += 1
             else:
-                self.check("I7" if self.is_unheard_of(k) else "C4", k.status == 200 or (k.status == 503 and self.table.may_not_confirm(k)), k.sent, lambda: f"{name} failed without cause: {k.text}")
+                self.check("C4", k.status == 200 or (k.status == 503 and self.table.may_not_confirm(k)), k.sent, lambda: f"{name} failed without cause: {k.text}")
         for c in self.by_id[k.tenant, k.id]:
             is_in_reach = c.gateway == k.gateway or not is_away and self.table.can_pass_on(k.gateway, c.gateway, k.sent, k.end)
             is_told = k.status == 200 or (k.status == 503 and is_in_reach and c.head and c.head < k.sent)
@@ -493,15 +502,6 @@ class Judge:
             for promise in ["P2"] + ["C2"] * (k.status == 200) + ["C5"] * (k.name != k.id and not self.near(k.sent, c.over)):
                 self.in_time(promise, start, start + PROMPT, c.over, describe)
 
-    def duplicates(self):
-        for conns in self.by_id.values():
-            twins = [c for c in conns if c.body == conns[0].body]
-            if len(twins) > 1 and any(a.sent <= b.sent < a.over for a, b in itertools.pairwise(twins)):
-                # A request that is refused must not have ended another.
-                has_a_winner = any(c.code != "superseded" and (c.status == 200 or c.code not in REFUSALS) and c.how != "refused" for c in twins)
-                self.check("R2", has_a_winner or all(c.code != "superseded" for c in twins), twins[0].sent,
-                           lambda: f"no duplicate completed: {'; '.join(map(self.name, twins[:4]))}", lambda: self.excuses.refused_duplicate(twins))
-
     def nothing_is_lost(self) -> None:
         """S1. A client that keeps trying gets all of its answer, unless the run ends as it is reading."""
         last = {insisted.conn for insisted in self.of["insisted"]}
@@ -520,7 +520,7 @@ class Judge:
         for c in self.conns:
             if not c.is_hog:
                 # Before its first token, it may have been prefilled by any version of its model.
-                for state in (state for answer in self.answers[c.body] for state in answer.states[15::16]):
+                for state in (state for answer in ([c.answer] if self.fleet.sampled else self.answers[c.body]) for state in answer.states[15::16]):
                     owners[c.tenant, c.answer.body.get("cache_salt"), state].append(c)
         for c in self.conns:
             for cached in (event[4] for event in c.events if event[1] == "usage" and not c.is_hog):
@@ -577,9 +577,9 @@ class Judge:
     def new_tables(self):
         """I4 and I5. The first table is the new fleet's."""
         for before, founded in itertools.pairwise(self.table.founded.values()):
-            lost = self.table.lost_a_majority(before, founded)
+            lost = next((order.start for order in self.table.discards if before < order.start < founded), None)
             self.figures["new tables"] += 1
-            if not self.check("I4", lost is not None, founded, lambda: "a new table was founded, though no majority had been lost"):
+            if not self.check("I4", lost is not None, founded, lambda: "a new table was founded, though no operator had asked for one"):
                 continue
             cancels_from, ids_from = (order.start if (order := self.table.lifted(founded, wanted)) else math.inf for wanted in (False, True))
             for k in self.cancels:
@@ -633,7 +633,7 @@ class Judge:
         idle, end, last = self.of["idle"][0].at, self.of["end"][0].at, {}
         for s in self.of["sample"]:
             before, last[s.node] = last.get(s.node), s
-            if s.node not in self.workers or self.fleet.sampled:
+            if s.node not in self.workers or self.fleet.stand_in:
                 continue
             self.check("M1", sum(s.pages.values()) == self.fleet.pages, s.at, lambda: f"{s.node} has {s.pages}")
             used = sum(s.pages[state] for state in ("receiving", "live", "quarantined"))
@@ -654,7 +654,7 @@ class Judge:
                 continue
             held = {gauge: getattr(s, gauge) for gauge in HELD if getattr(s, gauge, 0)}
             self.check("C6", not held, s.at, lambda: f"{name} has {held}, {s.at - idle:.0f} s after the last client left")
-            if name not in self.workers or self.fleet.sampled:
+            if name not in self.workers or self.fleet.stand_in:
                 continue
             for promise in ["P3"] + ["F11"] * any(f.kind == "nic" and name in f.nodes for f in self.faults):
                 is_back = not any(s.pages[state] for state in ("receiving", "live", "quarantined"))

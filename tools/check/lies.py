@@ -4,9 +4,7 @@ import math
 from collections.abc import Iterator
 from typing import Any
 
-import sampler
 from model import Answer
-from samples import Sample
 
 KINDS = {"at": ["sample", "table"], "sent": ["cancel"]}  # The kinds of record that a time may pick out.
 
@@ -206,10 +204,10 @@ def lies_of_the_table(judge, fail, serve, delay):
         return judge.near(it.sent, it.sent, 0) and all(f.kind != "drain" and set(f.nodes) <= nodes - {it.gateway} and judge.spares_workers_of(f, it.gateway) for f in faults)
 
     def is_plain(c):
-        return c.is_done and c.is_stream and not c.after and not judge.is_unheard_of(c) and not judge.is_away(c.gateway, c.sent, c.end) and not table.may_have_lost_its_lease(c.gateway, c.end)
+        return c.is_done and c.is_stream and not c.after and not judge.is_away(c.gateway, c.sent, c.end) and not table.may_have_lost_its_lease(c.gateway, c.end)
 
     def is_sure(k):
-        return k.status == 200 and not judge.is_unheard_of(k) and not table.may_not_confirm(k) and not judge.is_away(k.gateway, k.sent, k.end + 1)
+        return k.status == 200 and not table.may_not_confirm(k) and not judge.is_away(k.gateway, k.sent, k.end + 1)
 
     def was_lost(c, since, nodes):
         return since < c.sent < since + 50 and not c.after and not c.answer.stops and judge.deaths(since, c.sent, nodes)
@@ -221,6 +219,10 @@ def lies_of_the_table(judge, fail, serve, delay):
         text = c.answer.reach(at + 14).text
         record["events"] = c.texts + [[c.over + late, "text", text[start:start + 7], "id"] for late, start in ((0.3, at), (0.5, at + 7))]
         record.update(end=c.over + 0.5, how="closed")
+
+    def stream_with_no_table(record):
+        start = next(start for start, _, _ in table.lapses(record["gateway"]) if start > record["head"])
+        [event for event in record["events"] if event[1] == "text" and event[0] < start + 1][-1][0] = start + 1.5
 
     refuse, doubt = fail("unavailable", 503), lambda record: record.update(status=503)
     for what, nodes, promise in (("gateway", judge.gateways, "R8"), ("replica", judge.replicas, "I1")):
@@ -253,8 +255,14 @@ def lies_of_the_table(judge, fail, serve, delay):
     yield "a new table that confirms a cancel", "I5", cancel(lambda k: k.status == 503 and is_restricted(k)), lambda record: record.update(status=200)
     yield "a new table that serves an ID", "I5", conn(lambda c: c.id and not c.is_made_up and c.status == 503 and is_restricted(c)), serve
     seen = judge.of["table"][-1]
-    is_needless = table.lost_a_majority(max(table.founded.values()), seen.at) is None
-    yield "a table that is given up without cause", "I4", ("at", seen.at) if is_needless else None, lambda record: record.update(table="another")
+    yield "a table that founds itself", "I4", ("at", seen.at), lambda record: record.update(table="another")
+    is_calm = lambda c: is_plain(c) and not judge.near(c.sent, c.over)
+    yield "an answer that is unlogged without need", "I7", conn(lambda c: not c.id and is_calm(c)), lambda record: record["headers"].update({"x-baton-resumable": "false"})
+    yield "an unlogged answer that is retried", "I7", conn(lambda c: c.code == "expired" and not c.after and not c.answer.stops), serve
+    yield "an answer that expires too soon", "R9", conn(lambda c: c.id and is_calm(c)), fail("expired", 409)
+    waits = lambda c, longer: any(not is_frozen and c.head < start < c.over - longer and start + longer < end for start, end, is_frozen in table.lapses(c.gateway))
+    is_logged = lambda c: c.is_stream and c.texts and not (c.is_unlogged or c.paused or c.answer.stops or judge.is_away(c.gateway, c.sent, c.end + 3))
+    yield "a token that no table has", "I8", conn(lambda c: is_logged(c) and waits(c, 2)), stream_with_no_table
     yield "a gateway that exits with a good lease", "F5", ("type", "life"), lambda record: record.update(how="died", code=1) if record["node"] in judge.gateways and record["end"] is None else None
 
 
@@ -266,9 +274,9 @@ def lies_of_samples(judge: Any) -> Iterator[tuple]:
         """From that event on, it has another sample of its prompt."""
         def change(record):
             c = next(c for c in judge.conns if c.conn == record["conn"])
-            other, at = Sample(judge.routes[c.body], c.answer.body), c.start
-            while not other.finish:
-                other.witness(len(other.text), sampler.word(other.state % sampler.CHECKS))
+            other, at = judge.samples.kind(judge.routes[c.body], c.answer.body), c.start
+            while not other.finish and len(other.text) < len(c.answer.text):
+                other.take(other.choices()[0])
             for index, event in enumerate(event for event in record.get("events", ()) if event[1] == "text"):
                 start, at = at, at + len(event[2])
                 event[2] = other.text[start:at] if index >= first else event[2]

@@ -59,7 +59,7 @@ class Nemesis:
         node, f, down = self.random.choice(free), self.fleet, self.random.choice([0, 0.05, self.length()])
         faults = [lambda: f.kill(node, down)] * 2 + [lambda: f.freeze(node, self.length(), self.random.random() < 0.5)] * 2
         faults += [lambda: f.drain(node, down), lambda: f.lose_power(node, down), lambda: f.freeze(node, self.length(), then_kill=down / 4)]
-        if node in f.workers and not f.sampled:
+        if node in f.workers and not f.stand_in:
             faults += [lambda: f.break_nic(node, self.random.choice(["kill", "freeze"]))]
         node.is_taken = True
         await self.random.choice(faults)()
@@ -177,7 +177,7 @@ async def full_pools(w, f, nemesis):
     racers.cancel()
 
 
-@scenario(gateways=[3, 4, 5])
+@scenario(gateways=[3, 4, 5], sampled=[False, True])
 async def gateways(w, f, nemesis):
     """Gateways are killed, frozen, drained and cut off: first singly, then together."""
     await nemesis.run(25, (3, nemesis.gateway, nemesis.gateway, nemesis.isolate_gateway))
@@ -217,7 +217,7 @@ async def addresses(w, f, nemesis):
     await nemesis.run(50, (3, lambda: relocate(f.gateways)), (3, lambda: relocate(f.workers)), (8, pause_etcd))
 
 
-@scenario(gateways=[1, 2, 3, 5], etcd=[False, True])
+@scenario(gateways=[1, 2, 3, 5], etcd=[False, True], sampled=[False, True])
 async def blackout(w, f, nemesis):
     """For 10 s the whole network stops, or every process does. Then every node is killed at once."""
     everyone = f.all_but()
@@ -641,16 +641,14 @@ async def rolling_replicas(w, f, nemesis):
             await rest_until_ready([node], 0)
 
 
-@scenario(gateways=[2, 3], etcd=[False, True])
+@scenario(gateways=[2, 3], etcd=[False, True], sampled=[False, True])
 async def replicas(w, f, nemesis):
     """Replicas fail in every way, several at once, so that majorities are lost. Then gateways and workers do too."""
     async def isolate():
         await nemesis.isolate(f.replicas + f.gateways)
 
     await nemesis.run(25, (2, nemesis.replica), (3, nemesis.replica, nemesis.part_the_table), (3, nemesis.part_the_table))
-    await f.confirm(none_lost=True)
     await nemesis.run(30, (1, nemesis.replica), (2, nemesis.replica, nemesis.part_the_table), (3, nemesis.gateway, isolate), (4, nemesis.worker))
-    await f.confirm(none_lost=False)
 
 
 async def remember(w, gateway):
@@ -709,13 +707,12 @@ async def long_lost_majority(w, f, nemesis):
 
 @scenario(rate=40, gateways=[1, 3], etcd=[False, True])
 async def lost_majority(w, f, nemesis):
-    """A majority is lost four times, and each new table is confirmed. What the gateways knew must be in it."""
+    """A majority is killed or loses power four times. The table must come back with all that it knew."""
     for _ in range(4):
         await asyncio.sleep(7)
         held, barred = await hold(w, w.random.choice(f.gateways)), await remember(w, w.random.choice(f.gateways))
         await lose_majority(w, f)
         await asyncio.sleep(w.random.choice([0, 2]))
-        await f.confirm(none_lost=True)
         await asyncio.gather(cancel_in_turn(w, held, w.random.choice(f.gateways)), *(w.send(request) for request in barred))
 
 
@@ -789,8 +786,8 @@ async def lossy_leader(w, f, nemesis):
 
 
 @scenario(rate=25, gateways=2)
-async def founding(w, f, nemesis):
-    """A majority is lost again and again: while a table is being founded, and while the gateways restore to it."""
+async def rejoining(w, f, nemesis):
+    """A majority is killed again and again: while its replicas rejoin, and while the gateways send their commands again."""
     for _ in range(3):
         await asyncio.sleep(4)
         held, barred = await hold(w, f.gateways[0]), await remember(w, f.gateways[0])
@@ -802,14 +799,13 @@ async def founding(w, f, nemesis):
                     node.start()
             await asyncio.sleep(w.between(0.1, 1.2))
         await rest_until_ready(f.replicas)
-        await f.confirm(none_lost=True)
         await asyncio.gather(cancel_in_turn(w, held, f.gateways[1]), *(w.send(request, f.gateways[1]) for request in barred))
 
 
 @scenario(rate=25, gateways=2)
 async def old_minority(w, f, nemesis):
-    """The leader and a gateway are paused or cut off while the others found a new table. Then they come back with the old one."""
-    async def found(lost):
+    """The leader and a gateway are paused or cut off while the others restart. Then they come back with what they knew."""
+    async def restart(lost):
         await asyncio.sleep(0.3)
         await asyncio.gather(*(f.kill(node, 0.1) for node in lost))
         await rest_until_ready(lost, 2)
@@ -820,10 +816,66 @@ async def old_minority(w, f, nemesis):
         lost = w.random.sample([node for node in f.replicas if node is not leader], len(f.replicas) // 2 + 1)
         old = [near, *(node for node in f.replicas if node not in lost)]
         held, barred = await hold(w, near), await remember(w, near)
-        await (f.cut(old, lost, found(lost)) if is_cut else asyncio.gather(found(lost), *(f.freeze(node, 4) for node in old)))
+        await (f.cut(old, lost, restart(lost)) if is_cut else asyncio.gather(restart(lost), *(f.freeze(node, 4) for node in old)))
         await rest_until_ready(f.replicas, 0)
-        await f.confirm(none_lost=True)
         await asyncio.gather(cancel_in_turn(w, held, far), *(w.send(request, far) for request in barred))
+
+
+INSISTING = dict(rate=25, traffic=dict(mix=dict(World.MIX, insister=40, duplicator=12)), sampled=True)
+
+
+@scenario(**INSISTING, gateways=[1, 3], etcd=[False, True])
+async def power_cut(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The model samples. Every node loses power at once, is killed at once, and is cut off from every other for a moment."""
+    for fault in w.random.sample([f.lose_power, f.kill], 2):
+        await asyncio.sleep(12)
+        held, barred = await hold(w, f.gateways[0]), await remember(w, f.gateways[0])
+        await asyncio.gather(*(fault(node, w.random.uniform(2, 10)) for node in f.running))
+        back = w.history.now()
+        await rest_until_ready(f.running, 0)
+        w.history.add("rule", rule="I4", wanted=True, status=w.history.now() < back + 5, request="a fleet that is ready within 5 s of its return", at=back)
+        await asyncio.gather(*(w.send(c.request, after=c.last_id, quit_at=20) for c in held), *(w.send(request) for request in barred))
+    for seconds in (0.9, 1.5):
+        await asyncio.sleep(6)
+        await f.cut(f.running, f.running, seconds)
+
+
+@scenario(**INSISTING, gateways=[2, 3])
+async def old_disks(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The model samples. A minority of the replicas come back with old, empty or damaged disks, often the leader among them, while gateways fail."""
+    async def change() -> None:
+        leader = await f.leader()
+        lost = {w.random.choice([leader, *f.replicas]), *w.random.sample(f.replicas, len(f.replicas) // 2 - 1)}
+        await asyncio.gather(*(f.change_disk(node, w.random.choice(["old", "old", "empty", "damaged"]), w.random.choice([0, 1])) for node in lost))
+        await rest_until_ready(f.replicas, 0)
+
+    await nemesis.run(50, (2, change), (4, nemesis.gateway), (6, nemesis.part_the_table))
+
+
+@scenario(**INSISTING, gateways=[2, 3])
+async def long_no_table(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The model samples. A majority is away for 20 s, which every stream must outlast, and then for 75 s, which every answer must."""
+    for seconds in (20, 75):
+        await asyncio.sleep(10)
+        fault = w.random.choice([f.kill, f.freeze])
+        await asyncio.gather(*(fault(node, seconds) for node in w.random.sample(f.replicas, len(f.replicas) // 2 + 1)))
+
+
+@scenario(rate=20, gateways=2, lease=20, sampled=True)
+async def lost_disks(w: World, f: Fleet, nemesis: Nemesis) -> None:
+    """The model samples. A majority lose their disks, so the table stops. An operator then founds a new one, and confirms it."""
+    await asyncio.sleep(8)
+    held, barred = await hold(w, f.gateways[0]), await remember(w, f.gateways[0])
+    lost = w.random.sample(f.replicas, len(f.replicas) // 2 + 1)
+    with f.fault("kill", f.replicas, how="no table"):
+        await asyncio.gather(*(f.change_disk(node, "empty", 1) for node in lost))
+        await asyncio.sleep(8)
+        await f.found()
+        c = await w.send(w.request(id=w.new_id(), stream=True, tokens=1))
+        w.history.add("rule", rule="I4", wanted=503, status=c.status, request="an ID, with a majority of the disks lost,", at=w.history.now())
+        await f.found(discard=True)
+    await asyncio.gather(cancel_in_turn(w, held, f.gateways[1], 0.2), *(w.reuse(request) for request in barred), asyncio.sleep(10))
+    await f.confirm(none_lost=False)
 
 
 MODELS = {"large": (3, 6), "small": (3, 3), "tiny": (1, 2)}
@@ -998,7 +1050,7 @@ async def crowd(w, f, nemesis):
         await asyncio.gather(*(asyncio.to_thread(subprocess.run, command) for _ in range(3)))
 
 
-SAMPLING = dict(rate=12, traffic=dict(answer=40, longest=1000, mix=dict(World.MIX, insister=60)), sampled=True, zones=3, replicas=5, prefill=3, decode=6)
+SAMPLING = dict(rate=12, traffic=dict(answer=40, longest=1000, mix=dict(World.MIX, insister=60)), stand_in=True, zones=3, replicas=5, prefill=3, decode=6)
 
 
 @scenario(**SAMPLING, gateways=[3, 6])
@@ -1022,7 +1074,7 @@ async def long_sampled_zones(w: World, f: Fleet, nemesis: Nemesis) -> None:
 
 
 @scenario(**SAMPLING, gateways=[3, 6])
-async def sampled_backups(w: World, f: Fleet, nemesis: Nemesis) -> None:
+async def sampled_zones(w: World, f: Fleet, nemesis: Nemesis) -> None:
     """The engine samples. One zone is back within a second, one stays away, and one is cut off."""
     for how, seconds in (("kill", 0.3), (w.random.choice(["kill", "power"]), 12), (w.random.choice(["cut", "freeze"]), 12)):
         await asyncio.sleep(16)

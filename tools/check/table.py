@@ -10,9 +10,9 @@ MOMENT = 0.2 * bool(grounds.ELECTION)  # What the loss of a minority of the repl
 SETTLE = 3 * bool(grounds.RECOVERING)  # How long links may take to come back after a fault has healed.
 MEMORY = 59.5  # C3 and R3, less the time on the wire
 MINUTE_MAX = 62  # An ID is free after 61 s, and the table takes a moment to hear of its end.
+TABLE_WAIT = 29.5  # I8, less the time on the wire
 NEW_TABLE = 61  # How long a new table refuses clients' own IDs.
 RENEWAL = 1  # A gateway's last renewal may be this much older than its silence.
-LOSSES = ("kill", "power", "drain")
 UNSURE = ("lossy", "garble", "new")  # Cuts through which some messages pass.
 
 
@@ -42,6 +42,7 @@ class Table:
         self.founded = {}
         for s in sorted(judge.of["table"], key=lambda s: s.at):
             self.founded.setdefault(s.table, s.at)
+        self.discards = [order for order in judge.of["init"] if order.discard]
         self.confirms = [order for order in judge.of["confirm"] if order.code == 0]
         self.silences = defaultdict(list)
         for name in judge.gateways:
@@ -113,6 +114,9 @@ class Table:
                 return True
         return False
 
+    def was_discarded(self, start: float, end: float) -> bool:
+        return any(start <= order.end and order.start <= end for order in self.discards)
+
     def may_refuse(self, c):
         return bool(c.id) and (self.is_out_of_reach(c.gateway, c.sent, c.over) or self.is_new(c.sent, c.over, for_cancels=False))
 
@@ -164,7 +168,8 @@ class Table:
         return self.is_out_of_reach(k.gateway, k.sent, k.end) or self.is_new(k.sent, k.end, for_cancels=True) or self.has_a_silent_holder(k)
 
     def may_have_lost_its_lease(self, gateway, at):
-        return any(a + 0.9 * self.lease - RENEWAL - MOMENT <= at <= b for a, b in self.silences[gateway])
+        """A lease also ends with its table."""
+        return any(a + 0.9 * self.lease - RENEWAL - MOMENT <= at <= b for a, b in self.silences[gateway]) or self.was_discarded(at - SETTLE, at + 1)
 
     def lapses(self, gateway):
         """`(start, end, is frozen)` for each time that it surely could not renew. A cut that works one way may still carry renewals."""
@@ -173,8 +178,3 @@ class Table:
         healing = lambda b: min([getattr(f, "healing", b) for f in self.faults if f.end == b] + [b])
         cuts = [(began(a), healing(b), False) for a, b in self.blackouts[gateway] if is_two_way(a, b)]
         return cuts + [(f.start, f.end, True) for f in self.judge.faults if f.kind == "freeze" and gateway in f.nodes]
-
-    def lost_a_majority(self, start, end):
-        """When, between those times, a majority was first away at once, and one of them had lost its memory."""
-        is_lost = lambda faults, _: self.lacks_a_majority(faults, None) and any(f.kind in LOSSES for f in faults)
-        return next((max(a, start) for a, b in self.spans(is_lost, None) if a <= end and b >= start), None)

@@ -58,10 +58,11 @@ async def start_table(fleet):
     addresses, log = [spare_address() for _ in range(3)], fleet.directory / "ids.log"
     ids = f"--ids={','.join(addresses)}"
     for ordinal in range(3):
-        command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--admin={spare_address()}"
+        command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--admin={spare_address()}", f"--data-dir={fleet.directory}/ids-{ordinal}"
         await fleet.others.enter_async_context(running(log, *command))
-    async with running(log, fleet.binary, "ids", "confirm", "--none-lost", ids, stdout=asyncio.subprocess.DEVNULL) as confirm:
-        assert await confirm.wait() == 0, log.read_text()
+    for order in (["init"], ["confirm", "--none-lost"]):
+        async with running(log, fleet.binary, "ids", *order, ids, stdout=asyncio.subprocess.DEVNULL) as command:
+            assert await command.wait() == 0, log.read_text()
     return ids
 
 

@@ -33,7 +33,7 @@ STATUS = {
     "invalid_api_key": 401,
     "model_not_found": 404,
     "conflict": 409,
-    "superseded": 409,
+    "expired": 409,
     "too_large": 413,
     "busy": 429,
     "cancelled": 499,
@@ -176,6 +176,8 @@ def ending(call, twins, cancels, record, v, has_room):
     v.check("streams", not call.oddities, f"{name(call)}: {call.oddities}")
     if call.status:
         v.check("streams", call.headers.get("x-request-id") == call.id or call.expect, f"{name(call)}: ID not echoed")
+    if call.status and call.headers.get("x-baton-resumable") == "false":
+        v.check("retries", is_out_of_touch(record, call.sent, call.ended, call.url), f"{name(call)} was unlogged without need")
     if call.status not in (None, 200) and isinstance(call.error, dict):
         right = STATUS.get(call.ending) == call.status and {"message", "type", "param", "code"} <= set(call.error)
         right &= call.status not in (409, 504) or call.headers.get("x-should-retry") == "false"
@@ -188,7 +190,7 @@ def ending(call, twins, cancels, record, v, has_room):
         call.expect: True,
         "cancelled": any(c["sent"] <= call.ended for c in cancels),
         "timeout": call.timeout_ms and call.ended >= call.sent + call.timeout_ms / 1000 - 0.002,
-        "superseded": any(t is not call and t.sent <= call.ended for t in twins),
+        "expired": grounds.UNLOGGED and any(t is not call and t.headers.get("x-baton-resumable") == "false" for t in twins),
         "busy": not call.text and (not has_room or may_refuse(*span, call.url)),
         # A stream that has begun outlives every fault but the end of its own gateway's drain.
         "unavailable": grounds.DRAIN_ENDS and faults(*span, call.url, ("drain",), 0) if call.text else may_refuse(*span, call.url),
@@ -297,10 +299,6 @@ def judge(record, v, size=None, overloaded=False, has_room=False, is_timed=False
                     model_time(call, answers[id(call.body)], v)
             ending(call, calls, cancels[key], record, v, has_room)
             first_token(call, record, v)
-        if len(calls) > 1:
-            # A request that is refused must not have ended another.
-            served = [c for c in calls if c.status == 200 or c.ending not in ("busy", "unavailable")]
-            v.check("retries", not served or any(c.ending != "superseded" for c in served), f"every duplicate of {key} was superseded or refused")
     for fault in record.faults:
         if "restarted" in fault:
             v.check("up", fault["restarted"], f"not restarted at the same addresses: {fault}")

@@ -262,7 +262,7 @@ async def retries(p):
     for url in p.a, p.b:
         old = await p.ends("retries", "original", Call(p.a, prompt(40, 20)))
         other = await p.ends("retries", "another", Call(p.a, prompt(40, 20)))
-        await asyncio.gather(*(p.ends("retries", "a retry", old.again(url, mark), "superseded", "done") for mark in old.marks))
+        await asyncio.gather(*(p.ends("retries", "a retry", old.again(url, mark), "done") for mark in old.marks))
         for mark in None, old.marks[0], old.marks[-1]:
             await p.ends("retries", "a retry", old.again(url, mark))
         count, _, check = old.marks[5][0].partition("-")
@@ -291,7 +291,7 @@ async def retries(p):
         hurried = Call(p.a, prompt(20, 40))
         task = await p.begun(hurried)
         await p.ends("retries", "a duplicate's deadline", hurried.again(url, timeout_ms=100), "timeout")
-        p.v.check("retries", (await task).ending in ("done", "superseded"), f"another's deadline ended it: {hurried.ending}")
+        p.v.check("retries", (await task).ending == "done", f"another's deadline ended it: {hurried.ending}")
     for _ in range(5):
         call = Call(p.a, prompt())
         twins = await asyncio.gather(*(p.chat(call.again(url)) for url in p.fleet.urls * 4))
