@@ -68,6 +68,8 @@ class Node:
 
     async def boot(self):
         """Its holder keeps its namespace for as long as the machine has power. If the fleet samples, that is its engine."""
+        shutil.rmtree(self.memory, ignore_errors=True)
+        self.memory.mkdir()
         has_engine = self.fleet.stand_in and self.role in ("gateway", "prefill", "decode")
         holder = [sys.executable, "-B", sampler.__file__, str(self.number)] if has_engine else ["sleep", "infinity"]
         self.holder = subprocess.Popen(["unshare", "--net", *holder])
@@ -83,6 +85,11 @@ class Node:
     @property
     def disk(self) -> Path:
         return self.fleet.directory / f"{self.name}.disk"
+
+    @property
+    def memory(self) -> Path:
+        """A folder for what outlasts its processes, but not its machine's power."""
+        return self.fleet.directory / f"{self.name}.memory"
 
     def inside(self):
         return ["nsenter", "--target", str(self.holder.pid), "--net"]
@@ -220,7 +227,7 @@ class Fleet:
         if node.model:
             command += ["--served-model-name", node.model, "--model-seed", node.seed]
         if node.role == "ids":
-            return command + self.ids + ["--ordinal", self.replicas.index(node), "--lease", f"{self.lease}s", "--data-dir", node.disk]
+            return command + self.ids + ["--ordinal", self.replicas.index(node), "--lease", f"{self.lease}s", "--data-dir", node.disk, "--run-dir", node.memory]
         if node.role != "gateway":
             return command + ["--secret-file", self.directory / "secret", *self.worker_flags]
         if self.usage_log:
@@ -356,7 +363,7 @@ class Fleet:
         for node in self.nodes.values():
             for process in filter(None, (node.process, node.holder)):
                 process.kill()
-        for folder in (self.directory / "etcd", *self.directory.glob("*.disk"), *self.directory.glob("*.old")):
+        for folder in (self.directory / "etcd", *self.directory.glob("*.disk"), *self.directory.glob("*.old"), *self.directory.glob("*.memory")):
             shutil.rmtree(folder, ignore_errors=True)
 
     async def read_usage(self, words):

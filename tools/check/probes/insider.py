@@ -58,7 +58,7 @@ async def start_table(fleet):
     addresses, log = [spare_address() for _ in range(3)], fleet.directory / "ids.log"
     ids = f"--ids={','.join(addresses)}"
     for ordinal in range(3):
-        command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--admin={spare_address()}", f"--data-dir={fleet.directory}/ids-{ordinal}"
+        command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--admin={spare_address()}", f"--data-dir={fleet.directory}/ids-{ordinal}", f"--run-dir={fleet.directory}"
         await fleet.others.enter_async_context(running(log, *command))
     for order in (["init"], ["confirm", "--none-lost"]):
         async with running(log, fleet.binary, "ids", *order, ids, stdout=asyncio.subprocess.DEVNULL) as command:
