@@ -13,6 +13,14 @@ from fleet import LOGS, MODEL, Vllm, running
 from safetensors.torch import load_file, save_file
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--stock-vllm", action="store_true", help="leave async scheduling off")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    Vllm.is_like_gpu = not config.getoption("--stock-vllm")
+
+
 def pytest_xdist_auto_num_workers() -> int:
     memory = psutil.virtual_memory().available
     for limit in ["memory.max", "memory/memory.limit_in_bytes"]:

@@ -25,7 +25,8 @@ T = TypeVar("T")
 PROGRAMS = Path(sys.prefix) / "bin"
 MODEL = Path(sys.prefix).parent / "model"
 TARGET = Path(__file__).resolve().parents[2] / "target" / "vllm"
-WHEEL, SABOTAGED_WHEEL = TARGET / "wheel", TARGET / "sabotaged-wheel"
+WHEEL = TARGET / os.environ.get("BATON_TEST_WHEEL", "wheel")
+SABOTAGED_WHEEL = TARGET / "sabotaged-wheel"
 # The only version with a build for CPU, and the one under test. See `later_vllms.py`.
 BUILT_VERSION = "0.32.0"
 VERSION, VERSIONS_FOLDER = os.environ.get("BATON_VLLM_VERSION", BUILT_VERSION), TARGET / "versions"
@@ -136,6 +137,9 @@ class Server:
 class Vllm(Server):
     """One `vllm serve`. With no `role`, it has no connector."""
 
+    # Whether it schedules asynchronously, as on a GPU. The tests turn this on, and timings do not.
+    is_like_gpu = False
+
     def __init__(
         self,
         name: str,
@@ -185,6 +189,8 @@ class Vllm(Server):
             "PYTHONPATH": python_path(wheel),
             "PATH": f"{wheel}/bin:{os.environ['PATH']}",
         }
+        if self.is_like_gpu:
+            self.environment["PYTHONPATH"] += f":{Path(__file__).parent / 'like_gpu'}"
         if role:
             config = {
                 "kv_connector": connector,

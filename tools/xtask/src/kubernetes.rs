@@ -81,7 +81,7 @@ fn check_refusals(cluster: &Cluster) -> Result<()> {
 }
 
 /// Returns the directory of the programs. They take 650 MB, so every checkout shares one copy.
-fn install() -> Result<PathBuf> {
+pub fn install() -> Result<PathBuf> {
     let home = cache()?.join(format!("kubernetes-{VERSION}"));
     fs::create_dir_all(&home)?;
     let lock = File::create(home.join("lock"))?;

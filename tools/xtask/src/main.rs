@@ -3,7 +3,9 @@
 mod circles;
 mod known_issues;
 mod kubernetes;
+mod lanes;
 mod layers;
+mod plan;
 mod rdma;
 mod tally;
 mod upgrade;
@@ -13,7 +15,7 @@ mod wire;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -23,6 +25,7 @@ usage: cargo xtask TASK
   test-rdma         test --transport rdma on Soft-RoCE, in guests under QEMU; an argument picks tests
   test-upgrade      roll a loaded fleet to a build with new fields and messages, and back
   test-kubernetes   apply the manifests to a real API server, from conda-forge, at the `restricted` level
+  lanes             run the table of stages on standard input, for .ci/run
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
   wire              check that other releases can read every message, and add new ones to wire.lock
@@ -31,7 +34,7 @@ usage: cargo xtask TASK
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
   lint-python       `ruff check` on all Python, and `mypy` on the connector, with vLLM's types
   test-vllm         test the connector and the gateway on real vLLM processes; arguments go to pytest
-  build-wheels      only build the two wheels that `test-vllm` needs, in target/vllm
+  test-wheel        test the wheel that users get, which takes minutes to link, on one stock vLLM
   compare-vllm      show what clients get from NIXL and from Baton, under three faults
   compare-vllm-versions
                     show what differs between them in the code that Baton relies on, and record it
@@ -41,12 +44,14 @@ usage: cargo xtask TASK
   measure-renders   time the render of a long conversation's next turn
   measure-routes    time each route through Baton, and on one plain vLLM
   measure-tier      time a conversation's later turns on vLLM, with the second tier off and on
-  install-vllm      put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
+  install-vllm      put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME
+
+With --no-run, each test task but `test-rdma` only installs and builds what it needs.";
 
 fn main() -> ExitCode {
     let words: Vec<_> = env::args().skip(1).collect();
     match perform(&words.iter().map(String::as_str).collect::<Vec<_>>()) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
@@ -54,20 +59,26 @@ fn main() -> ExitCode {
     }
 }
 
-fn perform(task: &[&str]) -> Result<()> {
+fn perform(task: &[&str]) -> Result<ExitCode> {
     env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
     match task {
+        ["lanes", names @ ..] => return lanes::run(names),
         ["test"] => test(),
+        ["test", "--no-run"] => build_tests(),
         ["known-issues"] => known_issues::test(),
         ["test-rdma", arguments @ ..] => rdma::test(arguments),
         ["test-kubernetes"] => kubernetes::test(),
+        ["test-kubernetes", "--no-run"] => kubernetes::install().map(drop),
         ["layers"] => layers::check(),
         ["test-upgrade"] => install().and_then(|()| upgrade::test()),
+        ["test-upgrade", "--no-run"] => upgrade::build().map(drop),
         ["wire"] => wire::update(),
         ["install"] => install(),
         ["lint-python"] => vllm::lint(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
-        ["build-wheels"] => vllm::build_wheels().map(drop),
+        ["test-wheel"] => vllm::test_released_wheel(),
+        ["test-wheel", "--no-run"] => vllm::build_released_wheel().map(drop),
+        ["test-vllm", "--no-run"] => vllm::build_tests().map(drop),
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
         ["compare-vllm-versions"] => vllm::compare_versions(),
@@ -83,23 +94,42 @@ fn perform(task: &[&str]) -> Result<()> {
             Ok(())
         }
         _ => bail!("no such task\n{USAGE}"),
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
 
-/// The `test` profile is optimised but has a directory of its own, so the sabotaged binary never
-/// replaces `target/release/baton`.
+/// Cargo's arguments for the tests. The sabotaged binary is built apart, so that it never replaces
+/// `target/debug/baton`, which other tests may be running.
+const SUITES: [&str; 2] = [
+    "test --workspace",
+    "test --package baton --features sabotage --target-dir target/sabotage --test end_to_end sabotage",
+];
+
+fn build_tests() -> Result<()> {
+    thread::scope(|scope| {
+        let builds = SUITES.map(|it| scope.spawn(move || run(&format!("cargo {it} --no-run"))));
+        builds.into_iter().try_for_each(|it| it.join().expect("a build does not panic"))
+    })
+}
+
 fn test() -> Result<()> {
     layers::check()?;
     wire::check()?;
     known_issues::check()?;
     install()?;
     let mut tally = tally::Tally::default();
-    let passes = [
-        tally.cargo("test --workspace --no-fail-fast")?,
-        tally.cargo("test --workspace --features baton/sabotage --test end_to_end sabotage")?,
-    ];
+    // CI stops at the first test program that fails.
+    let is_ci = env::var_os("CI").is_some();
+    let mut has_passed = true;
+    for suite in SUITES {
+        if !is_ci {
+            has_passed &= tally.cargo(&format!("{suite} --no-fail-fast"))?;
+        } else if has_passed {
+            has_passed = tally.cargo(suite)?;
+        }
+    }
     println!("{tally}");
-    ensure!(passes == [true; 2], "a test failed, or could not be built");
+    ensure!(has_passed, "a test failed, or could not be built");
     Ok(())
 }
 

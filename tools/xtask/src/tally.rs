@@ -32,13 +32,27 @@ impl Tally {
         Ok(cargo.wait()?.success())
     }
 
+    /// Counts the tests in a stage's log. A stage that reports no number counts as one test.
+    pub fn count_stage(&mut self, log: &str, has_passed: bool) {
+        let (passed, failed) = (self.passed, self.failed);
+        log.lines().for_each(|line| self.count(line));
+        self.passed += usize::from(has_passed && self.passed == passed);
+        self.failed += usize::from(!has_passed && self.failed == failed);
+    }
+
+    /// The total, in the form that CI systems read.
+    pub fn plain(&self) -> String {
+        format!("{} passed, {} failed", self.passed.saturating_sub(self.skipped.len()), self.failed)
+    }
+
+    /// Reads the closing lines of Rust's test harness and of pytest.
     fn count(&mut self, line: &str) {
         if let Some((_, test)) = line.split_once("SKIPPED ") {
             self.skipped.insert(test.into());
-        } else if line.starts_with("test result: ") {
+        } else if line.starts_with("test result: ") || line.starts_with("==") {
             let number_before = |word| line.split_once(word)?.0.rsplit(' ').next()?.parse().ok();
-            self.passed += number_before(" passed;").unwrap_or(0);
-            self.failed += number_before(" failed;").unwrap_or(0);
+            self.passed += number_before(" passed").unwrap_or(0);
+            self.failed += number_before(" failed").unwrap_or(0);
         }
     }
 }
@@ -64,5 +78,14 @@ mod tests {
         tally.count("test result: FAILED. 3 passed; 1 failed; 0 ignored");
         let total = "In all: 12 passed, 1 failed, 1 skipped. Skipped a, which needs chromium.";
         assert_eq!(tally.to_string(), total);
+    }
+
+    #[test]
+    fn a_stage_counts_as_its_tests_or_else_as_one() {
+        let mut tally = Tally::default();
+        tally.count_stage("=== 2 failed, 30 passed, 4 xfailed in 9s ===", false);
+        tally.count_stage("a pod gets its node's zone", true);
+        tally.count_stage("error: could not compile", false);
+        assert_eq!(tally.plain(), "31 passed, 3 failed");
     }
 }

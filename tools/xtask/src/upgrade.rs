@@ -2,8 +2,8 @@
 //!
 //! The stand-in is a copy of this tree in which each kind of link has a new field or a new message.
 
-use std::fs;
-use std::path::{self, Path};
+use std::fs::{self, File};
+use std::path::{self, Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -51,6 +51,13 @@ const ADDITIONS: &[(&str, &str, &str)] = &[
 ];
 
 pub fn test() -> Result<()> {
+    let mut test = Command::new("cargo");
+    test.args("test --workspace --test end_to_end upgrades:: -- --ignored".split(' '));
+    run_command(test.env("NEXT_RELEASE", build()?))
+}
+
+/// Builds the stand-in, and returns its path.
+pub fn build() -> Result<PathBuf> {
     let folder = path::absolute(FOLDER)?;
     fs::create_dir_all(&folder)?;
     run_command(Command::new("rm").arg("-rf").args(SOURCES).current_dir(&folder))?;
@@ -64,10 +71,7 @@ pub fn test() -> Result<()> {
     run_command(
         build.current_dir(&folder).env("BATON_BUILD", "next").env("CARGO_INCREMENTAL", "0"),
     )?;
-
-    let mut test = Command::new("cargo");
-    test.args("test --workspace --test end_to_end upgrades:: -- --ignored".split(' '));
-    run_command(test.env("NEXT_RELEASE", folder.join("target/debug/baton")))
+    Ok(folder.join("target/debug/baton"))
 }
 
 fn add(file: &Path, place: &str, addition: &str) -> Result<()> {
@@ -78,5 +82,8 @@ fn add(file: &Path, place: &str, addition: &str) -> Result<()> {
         file.display(),
         file!()
     );
-    Ok(fs::write(file, source.replace(place, &format!("{place} {addition}")))?)
+    // The file counts as changed only if its source or the additions have.
+    let changed = fs::metadata(file)?.modified()?.max(fs::metadata(file!())?.modified()?);
+    fs::write(file, source.replace(place, &format!("{place} {addition}")))?;
+    Ok(File::open(file)?.set_modified(changed)?)
 }

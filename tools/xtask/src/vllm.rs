@@ -1,5 +1,6 @@
 //! The tasks that run real vLLM processes, on CPU. Their code is in `python/tests`.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
@@ -12,30 +13,67 @@ use crate::{cache, run_command};
 
 const REQUIREMENTS: &str = "python/tests/requirements.txt";
 
-/// Every test, or those that pytest's `arguments` choose.
-pub fn test(arguments: &[&str]) -> Result<()> {
-    let home = build_wheels()?;
-    install_later_versions(&home)?;
-    let pytest = "-m pytest --numprocesses=auto --dist=loadfile --verbose -p no:cacheprovider";
-    run_command(python(&home)?.args(pytest.split(' ')).args(arguments))
+/// A build of the wheel, which is installed in `target/vllm/NAME`.
+struct Wheel {
+    name: &'static str,
+    /// For maturin. None builds in `target/release`, where a sabotaged binary must never be.
+    options: &'static str,
 }
 
-/// Builds the plain wheel and the sabotaged one, and returns vLLM's home. They are built at once,
-/// since each takes minutes to link on one core.
-pub fn build_wheels() -> Result<PathBuf> {
+/// What users get. Its link takes minutes, so most tests run on `QUICK`.
+const RELEASED: Wheel =
+    Wheel { name: "wheel", options: "--release --target-dir ../target/vllm/wheel-build" };
+const QUICK: Wheel = Wheel {
+    name: "quick-wheel",
+    options: "--profile quick --target-dir ../target/vllm/quick-build",
+};
+const SABOTAGED: Wheel = Wheel {
+    name: "sabotaged-wheel",
+    options: "--profile quick --target-dir ../target/vllm/quick-build --features sabotage",
+};
+
+/// Every test, or those that pytest's `arguments` choose.
+pub fn test(arguments: &[&str]) -> Result<()> {
+    let mut pytest = pytest(&build_tests()?, &QUICK)?;
+    let files_at_once = "--numprocesses=auto --dist=loadfile --no-loadscope-reorder";
+    run_command(pytest.args(files_at_once.split(' ')).args(arguments))
+}
+
+/// Installs and builds what `test` needs, and returns vLLM's home.
+pub fn build_tests() -> Result<PathBuf> {
     let home = install()?;
     thread::scope(|scope| {
-        let plain = scope.spawn(|| build_wheel(&home, "wheel", &[]));
-        build_wheel(&home, "sabotaged-wheel", &["--features", "sabotage"])?;
-        plain.join().expect("a build does not panic")
+        let versions = scope.spawn(|| install_later_versions(&home));
+        build_wheel(&home, &QUICK)?;
+        build_wheel(&home, &SABOTAGED)?;
+        versions.join().expect("an install does not panic")
     })?;
     Ok(home)
 }
 
+/// Tests the wheel that users get, on a vLLM as they get it.
+pub fn test_released_wheel() -> Result<()> {
+    let mut pytest = pytest(&build_released_wheel()?, &RELEASED)?;
+    run_command(pytest.args(["--stock-vllm", "tests/test_one_vllm.py"]))
+}
+
+/// Returns vLLM's home.
+pub fn build_released_wheel() -> Result<PathBuf> {
+    let home = install()?;
+    build_wheel(&home, &RELEASED)?;
+    Ok(home)
+}
+
+fn pytest(home: &Path, wheel: &Wheel) -> Result<Command> {
+    let mut python = python(home)?;
+    python.args("-m pytest --verbose -p no:cacheprovider".split(' '));
+    python.env("BATON_TEST_WHEEL", wheel.name).env("PYTHONPATH", packages(wheel)?);
+    Ok(python)
+}
+
 /// Becomes `baton up`, on the small model.
 pub fn up(arguments: &[&str]) -> Result<()> {
-    let home = install()?;
-    build_wheel(&home, "wheel", &[])?;
+    let home = build_released_wheel()?;
     let mut baton = in_install(&home, &path::absolute("target/vllm/wheel/bin/baton")?)?;
     baton.args("up --engine vllm --served-model-name smollm2 --model".split(' '));
     baton.arg(home.join("model")).args(arguments).env("VLLM_NO_USAGE_STATS", "1");
@@ -45,8 +83,7 @@ pub fn up(arguments: &[&str]) -> Result<()> {
 
 /// One of the programs in `python/tests`.
 pub fn script(name: &str, arguments: &[&str]) -> Result<()> {
-    let home = install()?;
-    build_wheel(&home, "wheel", &[])?;
+    let home = build_released_wheel()?;
     run_command(python(&home)?.arg(format!("tests/{name}")).args(arguments))
 }
 
@@ -104,19 +141,19 @@ fn home() -> Result<PathBuf> {
     Ok(cache()?.join("vllm-0.32.0"))
 }
 
-/// Installs the wheel in `target/vllm/NAME`, which a test puts on the path of the vLLMs that it
-/// starts. The shared install never has one.
-fn build_wheel(home: &Path, name: &str, options: &[&str]) -> Result<()> {
-    let folder = path::absolute("target/vllm")?.join(name);
+/// Builds and installs a wheel, which a test puts on the path of the vLLMs that it starts. The
+/// shared install never has one.
+fn build_wheel(home: &Path, wheel: &Wheel) -> Result<()> {
+    fs::create_dir_all("target/vllm")?;
+    let folder = path::absolute("target/vllm")?.join(wheel.name);
+    let lock = File::create(folder.with_extension("lock"))?;
+    lock.lock()?;
     if folder.exists() {
         fs::remove_dir_all(&folder)?;
     }
     let dist = folder.join("dist");
-    // Built apart, so that a sabotaged binary never replaces `target/release/baton`.
-    let build = format!(
-        "-m maturin build --locked --release --target-dir ../target/vllm/{name}-build --out"
-    );
-    run_command(python(home)?.args(build.split(' ')).arg(&dist).args(options))?;
+    let build = format!("-m maturin build --locked {} --out", wheel.options);
+    run_command(python(home)?.args(build.split(' ')).arg(&dist))?;
     let wheel = fs::read_dir(dist)?.next().context("no wheel was built")??;
     run_command(pip_install(home)?.arg("--target").arg(folder).arg(wheel.path()))
 }
@@ -139,14 +176,19 @@ fn in_install(home: &Path, program: &Path) -> Result<Command> {
     let programs = home.join("venv/bin");
     let inherited = env::var_os("PATH").unwrap_or_default();
     let search = iter::once(programs.clone()).chain(env::split_paths(&inherited));
-    let mut packages = vec![path::absolute("target/vllm/wheel")?];
-    if let Some(version) = env::var_os("BATON_VLLM_VERSION") {
-        packages.push(path::absolute("target/vllm/versions")?.join(version));
-    }
     let mut command = Command::new(program);
     command
         .env("PATH", env::join_paths(search)?)
-        .env("PYTHONPATH", env::join_paths(packages)?)
+        .env("PYTHONPATH", packages(&RELEASED)?)
         .env("HF_HUB_OFFLINE", "1");
     Ok(command)
+}
+
+/// The value of `PYTHONPATH`.
+fn packages(wheel: &Wheel) -> Result<OsString> {
+    let mut packages = vec![path::absolute("target/vllm")?.join(wheel.name)];
+    if let Some(version) = env::var_os("BATON_VLLM_VERSION") {
+        packages.push(path::absolute("target/vllm/versions")?.join(version));
+    }
+    Ok(env::join_paths(packages)?)
 }
