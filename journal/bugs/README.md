@@ -441,3 +441,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Long prompts ignored weights](long-prompts-ignored-weights.md)
 - [A gateway that reached one replica showed no trouble](a-gateway-that-reached-one-replica.md)
 - [A slow look-up was taken for a silent etcd](a-slow-look-up-of-etcd.md)
+- [An answer with state was drawn again](an-answer-with-state-was-drawn-again.md)

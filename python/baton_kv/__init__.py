@@ -18,6 +18,7 @@ Only for Baton's own gateway and worker:
 
 engine      how vLLM's engine refuses, ends and pauses their requests
 pauses      which requests those are
+logs        how an answer goes on from its log
 masks       how it holds an answer to its grammar
 routes      what Baton's own gateway and worker ask of a vLLM
 renders     a client's body as tokens, with each of its grammars tried first

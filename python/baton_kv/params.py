@@ -12,10 +12,12 @@ from typing import Any
 # Which half of the work to do, whom to ask, and the figure that prefill has for the answer's usage.
 ROUTERS_KEYS = {"do_remote_decode", "do_remote_prefill", "baton_agents", "baton_salt"}
 ROUTERS_KEYS |= {"remote_prefill_cached_tokens"}
+# How many of a prompt's last tokens are its answer so far.
+LOGGED = "baton_logged"
 # Baton's own worker sends these too.
 WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample", "baton_holder", "baton_wait_ms"}
 WORKERS_KEYS |= {"baton_stream", "baton_tenant", "baton_pauses", "baton_yields_to"}
-WORKERS_KEYS |= {"baton_batch", "baton_weight"}
+WORKERS_KEYS |= {"baton_batch", "baton_weight", LOGGED}
 
 # The sidecar parses the address.
 ADDRESS = re.compile(r"[0-9a-f.:\[\]]{1,64}")

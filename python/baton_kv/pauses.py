@@ -23,12 +23,15 @@ class Pauses:
         # What the worker calls each request.
         self._streams: dict[Request, str] = {}
         self._accounts: dict[Request, Account] = {}
+        # How many tokens each came with, from its log.
+        self._logged: dict[Request, int] = {}
         # The requests that yield to each.
         self._yielding: dict[Request, set[Request]] = {}
 
     def add(self, request: Request, params: dict[str, Any]) -> None:
         """It names only those that are here already. If it yields to any, none yields to it, so
         there can be no circle."""
+        self._logged[request] = request.num_output_tokens
         yields_to = self._named(params.get("baton_yields_to"))
         for other in yields_to:
             self._yielding.setdefault(other, set()).add(request)
@@ -48,15 +51,16 @@ class Pauses:
     def remove(self, request: Request) -> None:
         self._streams.pop(request, None)
         self._accounts.pop(request, None)
+        self._logged.pop(request, None)
         self._yielding.pop(request, None)
         for others in self._yielding.values():
             others.discard(request)
 
     def is_paused(self, request: Request) -> bool:
-        if any(_is_beginning(it) for it in self._yielding.get(request, ())):
+        if any(self._is_beginning(it) for it in self._yielding.get(request, ())):
             return True
         yields = any(request in others for others in self._yielding.values())
-        return yields and request.num_output_tokens > 0
+        return yields and self._has_drawn(request)
 
     def sort_by_claim(self, running: list[Request]) -> None:
         """Puts batch streams last, and within a class the tenant with the most tokens for its
@@ -79,8 +83,10 @@ class Pauses:
             return set()
         return {request for request, stream in self._streams.items() if stream in streams}
 
+    def _has_drawn(self, request: Request) -> bool:
+        return request.num_output_tokens > self._logged.get(request, 0)
 
-def _is_beginning(request: Request) -> bool:
-    """Its status would not do: a full batch keeps vLLM from looking at its grammar again."""
-    outputs = request.structured_output_request
-    return request.num_output_tokens == 0 and (outputs is None or outputs.grammar is not None)
+    def _is_beginning(self, request: Request) -> bool:
+        """Its status would not do: a full batch keeps vLLM from looking at its grammar again."""
+        outputs = request.structured_output_request
+        return not self._has_drawn(request) and (outputs is None or outputs.grammar is not None)

@@ -4,6 +4,7 @@ A prompt names one of the scripts, and the answer is that script.
 """
 
 import re
+import secrets
 from collections.abc import Callable
 from typing import Any
 
@@ -35,7 +36,6 @@ class Parrot(AdapterLogitsProcessor):
 
     def new_req_logits_processor(self, params: Any) -> Callable[..., Any]:
         def force(prompt: list[int], written: list[int], logits: Any) -> Any:
-            # An answer that has moved to another decode has its start in its prompt.
             for name, script in SCRIPTS.items():
                 question = self.words.encode(f"{name}<|im_end|>\n<|im_start|>assistant\n")
                 for start in range(len(prompt)):
@@ -60,3 +60,17 @@ class Echo(Parrot):
             return logits
 
         return favour
+
+
+class Dice(Parrot):
+    """If its prompt asks for it, favours one of the first few letters by a draw that no seed repeats."""
+
+    def new_req_logits_processor(self, params: Any) -> Callable[..., Any]:
+        letters = self.words.convert_tokens_to_ids(list("abcdefgh"))
+
+        def roll(prompt: list[int], written: list[int], logits: Any) -> Any:
+            if "Roll" in self.words.decode(prompt):
+                logits[secrets.choice(letters)] += 1000
+            return logits
+
+        return roll

@@ -205,7 +205,7 @@ impl Admission {
     pub(crate) fn bytes_for_logs(&self, recovery: Recovery) -> usize {
         match recovery {
             Recovery::Regenerate => self.bytes_spare().min(self.limits.regenerable),
-            Recovery::Continue | Recovery::Replay => self.bytes_spare(),
+            Recovery::Continue => self.bytes_spare(),
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{AttemptId, NodeId, Priority, Recovery};
+use baton_protocol::{AttemptId, NodeId, Priority};
 
 use super::{Context, Miss, Request, State};
 use crate::LinkId;
@@ -22,8 +22,6 @@ impl Request {
     pub(crate) fn handle_links_silent(&mut self, context: &mut Context, silent: &BTreeSet<NodeId>) {
         self.call_off_move(context);
         match self.state {
-            // Another worker would have to draw all of it again, and might draw otherwise.
-            State::Streaming(_) if self.details.chat.sampling.recovery == Recovery::Replay => {}
             State::Streaming(stream) if self.attempt_uses(silent) => {
                 self.note(context, Milestone::Moved("worker silent"), stream.decode);
                 self.details.retries.worker_lost();

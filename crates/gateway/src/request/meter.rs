@@ -1,6 +1,6 @@
 //! Counts an answer's tokens against its tenant's limit as they are sent, and pauses it when that is used up.
 
-use baton_protocol::{Recovery, Tenant, Weight};
+use baton_protocol::{Tenant, Weight};
 
 use super::{Context, Request, State};
 use crate::quotas::{Claim, Delivery};
@@ -83,12 +83,9 @@ impl Request {
         self.meter.as_ref().is_some_and(|it| it.is_paused) && self.may_deliver()
     }
 
-    /// Whether its stream is to end until the limit has room. One that would have to be drawn again
-    /// runs on into the log, since that could come out differently and fail it.
+    /// Whether its stream is to end until the limit has room.
     pub(super) fn must_stop_for_limit(&self) -> bool {
-        self.waits_for_limit()
-            && matches!(self.state, State::Streaming(_) | State::Moving(_))
-            && self.recovery() != Recovery::Replay
+        self.waits_for_limit() && matches!(self.state, State::Streaming(_) | State::Moving(_))
     }
 
     /// Gives up the stream of a paused answer.

@@ -1,6 +1,6 @@
 //! Sends a prefill only the tokens that it probably has no pages for, and any others when it asks.
 
-use baton_protocol::{BLOCK_TOKENS, Recovery, TokenId};
+use baton_protocol::BLOCK_TOKENS;
 
 use crate::router::Router;
 use crate::{Chat, LinkId};
@@ -30,12 +30,4 @@ pub(super) fn tokens_to_omit(
     let guess = held.max(prompt.seen_tokens()).saturating_sub(MARGIN_TOKENS);
     let can_ask = || router.capabilities(source).asks_for_tokens == Some(true);
     if guess > 0 && can_ask() { guess } else { 0 }
-}
-
-pub(super) fn tokens_to_prefill(chat: &Chat, log: &[TokenId], start: usize) -> Vec<TokenId> {
-    let log = match chat.sampling.recovery {
-        Recovery::Replay => &[][..],
-        Recovery::Regenerate | Recovery::Continue => log,
-    };
-    chat.prompt.tokens().copy_with(log, start)
 }

@@ -21,7 +21,7 @@ const QUEUE_TIMEOUT: Duration = QUEUE_WAIT_MAX.saturating_add(Duration::from_sec
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
-/// only where passes grow faster than the objective does, or while a log is drawn again.
+/// only where passes grow faster than the objective does.
 const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 
 /// A shorter batch prompt takes too little time to keep an interactive one out.
@@ -170,7 +170,6 @@ impl Request {
                     && self.answer.log.tokens.len() + self.answer.tokens_behind_a_newcomer()
                         > SHORT_ANSWER_TOKENS
             }
-            Recovery::Replay => may_run_on,
             Recovery::Continue => false,
         };
         if is_catching_up {
@@ -217,9 +216,7 @@ impl Request {
     /// How long that source may take over the prompt before the request is failed.
     pub(super) fn limit_at(&self, context: &Context, source: LinkId) -> FirstTokenLimit {
         let source = context.router.capabilities(source);
-        let is_replay = self.details.chat.sampling.recovery == Recovery::Replay
-            && !self.answer.log.tokens.is_empty();
-        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN || is_replay;
+        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN;
         let fails_at = self.details.deadlines.fails_at(context.objective);
         FirstTokenLimit {
             due_in: fails_at.saturating_sub(context.awake + context.router.delivery.margin()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_gateway::{Code, Early, Error, Prompt};
 use baton_protocol::table::Id;
-use baton_protocol::{BodyDigest, Recovery, RequestKey};
+use baton_protocol::{BodyDigest, RequestKey};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -224,9 +224,7 @@ impl Api {
         let parse = move || {
             let (mut ask, (tokens, time), plan) =
                 vllm.ask(&model, dialect, &mended(&bytes), draft, &rendered)?;
-            // An answer with state may have to be drawn again.
-            let is_seeded = !has_new_id || ask.sampling.recovery == Recovery::Replay;
-            ask.sampling.seed = is_seeded.then_some(u128::from_le_bytes(key.0) as u64);
+            ask.sampling.seed = (!has_new_id).then_some(u128::from_le_bytes(key.0) as u64);
             let prompt = Prompt::new(tenant, &ask.cache_salt, tokens).with_time(time);
             let kept = (time.is_some() && !has_new_id).then_some((bytes, lease));
             Ok::<_, Error>((Parsed { plan, ..Parsed::new(model, ask, prompt, body) }, kept))

@@ -46,28 +46,14 @@ impl Rendered<'_> {
     }
 }
 
-/// Every field but `max_tokens` makes sampling stateful, and a new stream would lose that state.
+/// Those of vLLM's that the gateway reads.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct SamplingParams {
     pub(super) max_tokens: Option<u64>,
     pub(super) structured_outputs: Option<Grammar>,
-    presence_penalty: f64,
-    frequency_penalty: f64,
     pub(super) min_tokens: u64,
     pub(super) thinking_token_budget: Option<u64>,
-    bad_words: Option<Vec<IgnoredAny>>,
-}
-
-impl SamplingParams {
-    pub(super) fn has_state(&self) -> bool {
-        self.structured_outputs.is_some()
-            || self.presence_penalty != 0.0
-            || self.frequency_penalty != 0.0
-            || self.min_tokens > 0
-            || self.thinking_token_budget.is_some()
-            || self.bad_words.as_ref().is_some_and(|words| !words.is_empty())
-    }
 }
 
 #[derive(Deserialize)]

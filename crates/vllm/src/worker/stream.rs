@@ -1,11 +1,10 @@
 //! One request on a decode's vLLM.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_policy::decode::Answer;
 use baton_protocol::{
-    BlockHash, BodyDigest, Logprob, Logprobs, Owner, Recovery, Reply, Run, Sampling, Step, TokenId,
+    BlockHash, BodyDigest, Logprob, Logprobs, Owner, Reply, Run, Sampling, Step, TokenId,
 };
 
 use super::client::Request;
@@ -22,8 +21,6 @@ pub(super) struct Stream {
     /// The mean length of its tenant's recent answers.
     pub(super) usual_tokens: u32,
     pub(super) sampling: Sampling,
-    /// The part of its log that vLLM has yet to make again, to get its state back.
-    pub(super) replay: VecDeque<TokenId>,
     /// Those of the tokens that vLLM is about to report.
     pub(super) logprobs: Vec<Logprob>,
     pub(super) salt: BlockHash,
@@ -37,8 +34,6 @@ pub(super) struct Stream {
     /// From its pull until vLLM is given it.
     pub(super) request: Option<Request>,
     pub(super) job: Option<Job>,
-    /// vLLM has made a token for it, if only of its replay.
-    pub(super) has_stepped: bool,
     /// Its last token, or its pull.
     pub(super) heard_at: Duration,
 }
@@ -46,6 +41,10 @@ pub(super) struct Stream {
 impl Stream {
     pub(super) fn made(&self) -> u32 {
         self.answer.made()
+    }
+
+    pub(super) fn has_stepped(&self) -> bool {
+        self.made() > 0
     }
 
     pub(super) fn tokens(&self) -> u32 {
@@ -61,10 +60,6 @@ impl Stream {
     /// None for an orphan.
     pub(super) fn owner(&self) -> Option<Owner> {
         self.answer.is_attached().then_some(self.answer.owner)
-    }
-
-    pub(super) fn has_state(&self) -> bool {
-        self.sampling.recovery == Recovery::Replay
     }
 
     pub(super) fn send(&self, tokens: Vec<TokenId>, logprobs: Vec<Logprob>, outbox: &mut Outbox) {

@@ -116,7 +116,7 @@ fn an_answer_outlives_the_drains_of_its_gateway_and_its_decode_in_any_order() {
 
 #[test]
 fn a_resume_that_waits_outlives_its_old_decode_and_then_its_gateway() {
-    let mut fleet = Fleet::repeatable(&NODES);
+    let mut fleet = Fleet::new(&NODES);
     let client = fleet.ask("g0", &with_state(Chat { max_tokens: 3000, ..chat() }));
     fleet.read(client, 2000);
     let (home, start) = (fleet.busy_decode(), fleet.hang_up_after(client, 0));
@@ -125,9 +125,8 @@ fn a_resume_that_waits_outlives_its_old_decode_and_then_its_gateway() {
     let resume = fleet.resume("g1", &start);
     fleet.run(2 * SECOND);
     fleet.start(home);
-    fleet.vllm(home).is_repeatable = true;
     fleet.run(8 * SECOND);
-    assert!(fleet.read(resume, 0).is_catching_up);
+    assert!(fleet.read(resume, 0).tokens.len() > start.tokens.len());
     fleet.kill("g1");
     fleet.rest("g2", &start).answer();
 }
@@ -213,8 +212,8 @@ fn a_resume_at_its_first_gateway_has_the_later_ending_after_a_long_cut() {
 }
 
 #[test]
-fn a_resume_has_its_status_while_a_long_answer_is_drawn_again() {
-    let mut fleet = Fleet::repeatable(&PAIR);
+fn a_resume_of_a_long_answer_with_state_has_a_new_token_within_five_seconds() {
+    let mut fleet = Fleet::new(&PAIR);
     let client = fleet.ask("g0", &with_state(Chat { max_tokens: 1400, ..chat() }));
     let start = fleet.hang_up_after(client, 1300);
     // Its decode has made one token more.
@@ -222,8 +221,7 @@ fn a_resume_has_its_status_while_a_long_answer_is_drawn_again() {
     let start = fleet.hang_up_after(client, 1301);
     let resume = fleet.resume("g1", &start);
     fleet.run(5 * SECOND);
-    let waiting = fleet.read(resume, 0);
-    assert_eq!((waiting.tokens.len(), waiting.is_catching_up), (start.tokens.len(), true));
+    assert!(fleet.read(resume, 0).tokens.len() > start.tokens.len() + 1);
     fleet.read_all(resume).answer();
 }
 
@@ -339,18 +337,17 @@ fn one_models_flood_does_not_drop_anothers_last_log() {
     assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
 
+#[test]
+fn an_answer_with_state_outlives_its_decode_though_it_would_be_drawn_otherwise() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &with_state(chat()));
+    fleet.read(client, 10);
+    fleet.start(fleet.busy_decode());
+    fleet.read_all(client).answer();
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "cannot be continued")]
-    fn an_answer_with_state_outlives_its_decode_though_it_is_drawn_otherwise() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &with_state(chat()));
-        fleet.read(client, 10);
-        fleet.start(fleet.busy_decode());
-        fleet.read_all(client).answer();
-    }
 
     #[test]
     #[should_panic(expected = "cannot be")]

@@ -110,7 +110,6 @@ pub struct Client {
     /// Those of the tokens that come next.
     logprobs: Vec<Logprob>,
     pub ending: Option<Result<(), Error>>,
-    pub is_catching_up: bool,
     pub cached_tokens: u32,
 }
 
@@ -589,7 +588,6 @@ impl Client {
             cursor: None,
             logprobs: vec![],
             ending: None,
-            is_catching_up: false,
             cached_tokens: 0,
         }
     }
@@ -598,14 +596,7 @@ impl Client {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
-            (Update::CatchingUp, _) => {
-                assert_eq!(
-                    self.chat.sampling.recovery,
-                    baton_protocol::Recovery::Replay,
-                    "it is not drawn again"
-                );
-                self.is_catching_up = true;
-            }
+            (Update::CatchingUp, _) => unreachable!("no sample is drawn again"),
             (Update::Paused, Some(_)) => {}
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
             (Update::Tokens(tokens), Some(cursor)) => {

@@ -10,10 +10,10 @@ const LIMIT: usize = 1000;
 const ANSWERS: usize = 4;
 
 /// Together they take over twice the limit.
-fn begin_answers(fleet: &mut Fleet, recovery: Recovery, logprobs: Option<u8>) -> Vec<ClientId> {
+fn begin_answers(fleet: &mut Fleet, has_grammar: bool, logprobs: Option<u8>) -> Vec<ClientId> {
     let begin = |number: usize| {
         let mut chat = long(chat_of(&number.to_string(), HARMLESS));
-        (chat.sampling.recovery, chat.sampling.logprobs) = (recovery, logprobs);
+        (chat.sampling.has_grammar, chat.sampling.logprobs) = (has_grammar, logprobs);
         fleet.ask(["g0", "g1"][number % 2], &chat)
     };
     let clients = Vec::from_iter((0..ANSWERS).map(begin));
@@ -47,7 +47,7 @@ fn assert_limit_is_kept(fleet: &Fleet, clients: &[ClientId]) {
 #[test]
 fn paused_answers_outlive_an_outage_of_the_table_of_over_a_minute() {
     let mut fleet = with_limit(&PAIR);
-    let clients = begin_answers(&mut fleet, Recovery::Continue, None);
+    let clients = begin_answers(&mut fleet, false, None);
     set_limit(&mut fleet, 1);
     fleet.cut_off(TABLE);
     fleet.run(70 * SECOND);
@@ -60,10 +60,10 @@ fn paused_answers_outlive_an_outage_of_the_table_of_over_a_minute() {
 
 #[test]
 fn paused_answers_finish_though_the_engine_could_not_draw_them_again() {
-    for recovery in [Recovery::Continue, Recovery::Replay] {
+    for has_grammar in [false, true] {
         for logprobs in [None, Some(3)] {
             let mut fleet = with_limit(&PAIR);
-            for client in begin_answers(&mut fleet, recovery, logprobs) {
+            for client in begin_answers(&mut fleet, has_grammar, logprobs) {
                 fleet.read_all(client).answer();
             }
         }
@@ -73,14 +73,14 @@ fn paused_answers_finish_though_the_engine_could_not_draw_them_again() {
 #[test]
 fn a_paused_answer_gives_up_its_stream() {
     let mut fleet = with_limit(&PAIR);
-    begin_answers(&mut fleet, Recovery::Continue, Some(3));
+    begin_answers(&mut fleet, false, Some(3));
     assert!(["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0));
 }
 
 #[test]
 fn a_paused_answer_outlives_its_gateway() {
     let mut fleet = with_limit(&PAIR);
-    let clients = begin_answers(&mut fleet, Recovery::Replay, None);
+    let clients = begin_answers(&mut fleet, true, None);
     // Their streams ended over a minute ago, and their second pause has begun.
     fleet.run(55 * SECOND);
     let paused = clients.iter().map(|it| fleet.clients[it].clone()).find(|it| it.ending.is_none());
@@ -93,7 +93,7 @@ fn a_paused_answer_outlives_its_gateway() {
 #[test]
 fn resumes_start_while_their_tenant_is_paused_and_cannot_take_it_past_its_limit() {
     let mut fleet = with_limit(&PAIR);
-    let mut clients = begin_answers(&mut fleet, Recovery::Continue, None);
+    let mut clients = begin_answers(&mut fleet, false, None);
     for round in 0..32 {
         for client in &mut clients {
             let earlier = fleet.hang_up_after(*client, 0);
@@ -204,7 +204,7 @@ fn a_retry_from_the_start_is_not_refused_for_the_limit_at_any_gateway() {
     let chat = Chat { max_tokens: 40, ..long(chat()) };
     let first = fleet.ask("g0", &chat);
     let first = fleet.hang_up_after(first, 10);
-    begin_answers(&mut fleet, Recovery::Continue, None);
+    begin_answers(&mut fleet, false, None);
     fleet.whole("g1", &long(chat_of("new", HARMLESS))).assert_failed_with("limit");
     assert!(fleet.whole("g1", &chat).answer().starts_with(&first.tokens));
 }

@@ -71,7 +71,7 @@ fn chat() -> Chat {
 }
 
 fn with_state(mut chat: Chat) -> Chat {
-    chat.sampling.recovery = Recovery::Replay;
+    chat.sampling.has_grammar = true;
     chat
 }
 
@@ -204,14 +204,13 @@ fn whatever_clients_do_an_id_has_one_answer() {
 /// A client checks that each token comes with its own.
 #[test]
 fn whichever_nodes_of_one_kind_are_lost_each_token_keeps_its_logprobs() {
-    lose_nodes_of_one_kind(&with_logprobs(Recovery::Continue));
+    lose_nodes_of_one_kind(&with_logprobs(chat()));
 }
 
 #[test]
 fn logprobs_are_replayed_from_a_decode_that_made_only_the_last_of_them() {
-    for recovery in [Recovery::Continue, Recovery::Replay] {
-        let (mut fleet, chat) = (Fleet::new(&PAIR), with_logprobs(recovery));
-        ["d0", "d1"].into_iter().for_each(|it| fleet.vllm(it).is_repeatable = true);
+    for chat in [chat(), with_state(chat())].map(with_logprobs) {
+        let mut fleet = Fleet::new(&PAIR);
         let client = fleet.ask("g0", &chat);
         fleet.read(client, 10);
         fleet.cut_off(fleet.busy_decode());
@@ -222,8 +221,9 @@ fn logprobs_are_replayed_from_a_decode_that_made_only_the_last_of_them() {
     }
 }
 
-fn with_logprobs(recovery: Recovery) -> Chat {
-    Chat { sampling: Sampling { logprobs: Some(3), recovery, ..chat().sampling }, ..chat() }
+fn with_logprobs(mut chat: Chat) -> Chat {
+    chat.sampling.logprobs = Some(3);
+    chat
 }
 
 fn lose_nodes_of_one_kind(chat: &Chat) {
@@ -948,22 +948,19 @@ fn no_resume_goes_on_from_a_prompt_that_another_template_has_made() {
 }
 
 #[test]
-fn an_answer_with_state_is_drawn_again_after_a_hang_up_or_the_loss_of_its_worker() {
-    let chat = with_state(chat());
-    let answer = Fleet::repeatable(&NODES).whole("g0", &chat).answer();
-
-    let mut fleet = Fleet::repeatable(&NODES);
+fn an_answer_with_state_goes_on_after_a_hang_up_or_the_loss_of_its_worker() {
+    let (mut fleet, chat) = (Fleet::new(&NODES), with_state(chat()));
     let start = fleet.first_tokens("g0", &chat);
     let client = fleet.resume("g1", &start);
     fleet.read(client, 50);
     fleet.kill(fleet.busy_decode());
-    assert_eq!(fleet.read_all(client).answer(), answer);
+    let answer = fleet.read_all(client).answer();
+    assert_eq!(fleet.whole("g0", &chat).answer(), answer);
 }
 
 #[test]
-fn a_resume_waits_for_a_long_log_to_be_drawn_again() {
-    let (mut fleet, chat) =
-        (Fleet::repeatable(&NODES), with_state(Chat { max_tokens: 900, ..chat() }));
+fn a_resume_goes_on_from_a_long_log_with_state() {
+    let (mut fleet, chat) = (Fleet::new(&NODES), with_state(Chat { max_tokens: 900, ..chat() }));
     let client = fleet.ask("g0", &chat);
     let start = fleet.hang_up_after(client, 800);
     fleet.rest("g0", &start).answer();
@@ -971,35 +968,28 @@ fn a_resume_waits_for_a_long_log_to_be_drawn_again() {
 
 /// A client that has waited past its limit, with an excuse. Its token has just left the decode,
 /// and the table hears no more from the gateway, so the swap stays open.
-fn with_a_late_token_held(is_resume: bool) -> (Fleet, ClientId) {
+fn with_a_late_token_held() -> (Fleet, ClientId) {
     let mut fleet = Fleet::repeatable(&["g0", "p0", "d0"]);
-    let (client, drawn) = if is_resume {
-        let client = fleet.ask("g0", &with_state(Chat { max_tokens: 900, ..chat() }));
-        let start = fleet.hang_up_after(client, 800);
-        let start = fleet.catch_up(&start);
-        (fleet.resume("g0", &start), 790)
-    } else {
-        // Its two slices take far longer than their worker has measured, but within its patience.
-        fleet.objective.base = 4 * SECOND;
-        fleet.start("g0");
-        fleet.run(LOG_LIFETIME + SECOND);
-        fleet.vllm("p0").pass_time = 3 * SECOND;
-        let prompt = Prompt::new(chat().tenant, "", vec![HARMLESS; 7500]);
-        (fleet.ask("g0", &Chat { prompt, ..chat() }), 0)
-    };
+    // Its two slices take far longer than their worker has measured, but within its patience.
+    fleet.objective.base = 4 * SECOND;
+    fleet.start("g0");
+    fleet.run(LOG_LIFETIME + SECOND);
+    fleet.vllm("p0").pass_time = 3 * SECOND;
+    let prompt = Prompt::new(chat().tenant, "", vec![HARMLESS; 7500]);
+    let client = fleet.ask("g0", &Chat { prompt, ..chat() });
     let asked_at = fleet.now;
     while fleet.vllm("d0").requests() == 0 {
         assert_eq!(fleet.clients[&client].ending, None);
         fleet.run(STEP);
     }
-    fleet.run(drawn * STEP);
     assert!(fleet.now - asked_at > 5 * SECOND);
     fleet.stalled.extend([("g0", "d0"), ("g0", TABLE)]);
     (fleet, client)
 }
 
-fn expect_a_late_token_to_outlast_its_swap(is_resume: bool) {
-    let (mut fleet, client) = with_a_late_token_held(is_resume);
+#[test]
+fn a_late_token_of_a_long_prompt_outlasts_its_swap() {
+    let (mut fleet, client) = with_a_late_token_held();
     let tokens = fleet.clients[&client].tokens.len();
     fleet.run(SECOND / 3);
     assert_eq!(fleet.clients[&client].tokens.len(), tokens, "it was not held");
@@ -1008,18 +998,8 @@ fn expect_a_late_token_to_outlast_its_swap(is_resume: bool) {
 }
 
 #[test]
-fn a_late_token_of_a_log_that_was_drawn_again_outlasts_its_swap() {
-    expect_a_late_token_to_outlast_its_swap(true);
-}
-
-#[test]
-fn a_late_token_of_a_long_prompt_outlasts_its_swap() {
-    expect_a_late_token_to_outlast_its_swap(false);
-}
-
-#[test]
 fn a_late_token_is_held_for_a_second_at_most() {
-    let (mut fleet, client) = with_a_late_token_held(true);
+    let (mut fleet, client) = with_a_late_token_held();
     fleet.stalled.insert(("g0", "p0"));
     fleet.run(SECOND + SECOND / 4);
     let ending = fleet.clients[&client].ending.clone();
@@ -1054,13 +1034,10 @@ fn a_running_answer_is_not_stopped_by_a_resume_at_a_gateway_that_is_short_of_mem
 }
 
 #[test]
-fn an_answer_with_state_that_is_drawn_otherwise_ends_with_an_error() {
+fn an_answer_with_state_is_resumed_though_it_would_be_drawn_otherwise() {
     let mut fleet = Fleet::new(&NODES);
     let start = fleet.first_tokens("g0", &with_state(chat()));
-    let rest = fleet.rest("g0", &start);
-    rest.assert_failed_with("cannot be continued");
-    // Its decode had drawn one more before it heard of the hang-up.
-    assert_eq!(rest.tokens[..rest.tokens.len() - 1], start.tokens);
+    assert!(fleet.rest("g0", &start).answer().starts_with(&start.tokens));
 }
 
 /// Each connection takes one of the two choices from the other, and ends when either of its own fails.

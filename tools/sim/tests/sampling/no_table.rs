@@ -4,8 +4,7 @@ use super::*;
 
 /// The fleet, a client that has read ten tokens, and its decode. Its gateway no longer reaches the table.
 fn without_a_table(chat: &Chat) -> (Fleet, ClientId, Name) {
-    let is_replayed = chat.sampling.recovery == Recovery::Replay;
-    let mut fleet = if is_replayed { Fleet::repeatable(&PAIR) } else { Fleet::new(&PAIR) };
+    let mut fleet = Fleet::new(&PAIR);
     let client = fleet.ask("g0", &Chat { max_tokens: 2000, ..chat.clone() });
     fleet.read(client, 10);
     fleet.sever("g0", TABLE);

@@ -1,15 +1,12 @@
 //! vLLM is given no work that could fail a stream, or keep a tenant out.
 
-use baton_protocol::Recovery;
-
 use super::*;
 
 /// `start` and `max_tokens` are in hundredths of the pool.
 pub(super) fn stream(attempt: u8, tenant: u8, start: u32, max_tokens: u32) -> Call {
     let Call::Reserve(usual) = reserve(attempt, tenant) else { unreachable!() };
     let [tokens, max_tokens] = [start, max_tokens].map(|it| it * POOL_TOKENS / 100);
-    let sampling = Sampling { recovery: Recovery::Replay, ..Sampling::default() };
-    Call::Reserve(Reserve { tokens, max_tokens, sampling, ..usual })
+    Call::Reserve(Reserve { tokens, max_tokens, ..usual })
 }
 
 /// Streams are begun in the order of their numbers, so each is the job of that number.
@@ -174,7 +171,7 @@ fn a_stream_that_has_a_token_is_paused_before_one_that_has_none() {
 }
 
 #[test]
-fn a_stream_that_is_paused_while_it_is_drawn_again_is_kept() {
+fn a_stream_that_goes_on_from_a_log_is_kept_while_it_is_paused() {
     let mut worker = worker(Role::Decode);
     assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
     worker.call(NOW, GATEWAY, pull(1, &[TokenId(7); 5]));
@@ -182,10 +179,7 @@ fn a_stream_that_is_paused_while_it_is_drawn_again_is_kept() {
     assert!(is_admitted(&mut worker, stream(2, 1, 2, 3)));
     begin(&mut worker, 2);
     worker.handle(ms(60_000), Job(2), Event::Tokens(vec![TokenId(7)], None));
-    worker.tick(ms(60_000));
-    let is_alive =
-        |it: &_| matches!(it, Action::Reply(_, Reply::Progress { attempt: AttemptId(1) }));
-    assert!(actions(&mut worker).iter().any(is_alive));
+    assert!(is_said_alive(&mut worker, ms(60_000), 1));
 }
 
 #[test]

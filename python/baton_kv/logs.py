@@ -1,0 +1,92 @@
+"""Lets an answer go on from its log, with the state that those tokens give.
+
+Baton's worker sends the log as the end of the prompt, and says how long it is. Here it becomes the
+request's output again, as if vLLM had drawn it and then preempted the request. So penalties,
+`min_tokens`, bad words and a budget for thinking count it, and the grammar takes it in.
+
+The connector alone does not load this.
+"""
+
+from concurrent.futures import Future
+from typing import Any
+
+from vllm.v1.engine import EngineCoreRequest
+from vllm.v1.request import Request
+
+from .hooks import find
+from .params import LOGGED
+
+# In a request's `extra_args`, which every worker gets.
+LOG = "baton_log"
+
+
+def go_on_from_logs(core: Any) -> None:
+    preprocess = find(core, "preprocess_add_request", "request")
+    manager = core.structured_output_manager
+    find(manager, "accept_tokens", "request", "new_token_ids")
+
+    def preprocess_add_request(given: EngineCoreRequest) -> Any:
+        log = _take_log(given)
+        request, wave = preprocess(given)
+        if log:
+            request.append_output_token_ids(log)
+            # vLLM asserts there that no more than the prompt is cached.
+            request.prefill_stats = None
+            if state := request.structured_output_request:
+                # The grammar was submitted first, so this waits for no thread.
+                state.grammar = manager.executor.submit(
+                    _advance, manager, given, state, state._grammar, log
+                )
+        return request, wave
+
+    core.preprocess_add_request = preprocess_add_request
+    core.model_executor.collective_rpc(_tell_the_sampler)
+
+
+def _take_log(request: EngineCoreRequest) -> list[int]:
+    """Cuts the log from the prompt. The request's limits then count from the answer's start."""
+    params, tokens = request.sampling_params, request.prompt_token_ids
+    if not (params and params.extra_args and params.max_tokens and tokens):
+        return []
+    transfer = params.extra_args.get("kv_transfer_params")
+    count = transfer.get(LOGGED) if isinstance(transfer, dict) else None
+    if type(count) is not int or not 0 < count < len(tokens):
+        return []
+    request.prompt_token_ids, log = tokens[:-count], list(tokens[-count:])
+    params.extra_args[LOG] = log
+    params.max_tokens += count
+    params.min_tokens += count if params.min_tokens else 0
+    return log
+
+
+def _advance(
+    manager: Any, given: EngineCoreRequest, state: Any, grammar: Any, log: list[int]
+) -> Any:
+    """Returns the grammar after the log. A twin of the request writes that, one token at a time."""
+    grammar = grammar.result() if isinstance(grammar, Future) else grammar
+    twin = Request.from_engine_core_request(given, None)
+    twins_state = twin.structured_output_request
+    assert twins_state is not None
+    twins_state.grammar = grammar
+    for token in log:
+        twin.append_output_token_ids(token)
+        if not manager.accept_tokens(twin, [token]):
+            raise ValueError("an answer's log does not keep to its grammar")
+    state.reasoning_ended, state.reasoner = twins_state.reasoning_ended, twins_state.reasoner
+    return grammar
+
+
+def _tell_the_sampler(worker: Any) -> None:
+    """Each worker runs this. Until 0.33 there is an older model runner, which takes a new request
+    to have no output.
+    """
+    if (batch := getattr(worker.model_runner, "input_batch", None)) is None:
+        return
+    add = find(batch, "add_request", "request")
+
+    def add_request(request: Any) -> Any:
+        if request.sampling_params and not request.output_token_ids:
+            request.output_token_ids += (request.sampling_params.extra_args or {}).get(LOG, [])
+        return add(request)
+
+    batch.add_request = add_request
