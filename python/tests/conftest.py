@@ -12,6 +12,21 @@ from clients import Judge
 from fleet import LOGS, MODEL, Vllm, running
 from safetensors.torch import load_file, save_file
 
+# These files take minutes. They start first, so that none is left to run alone at the end.
+LONGEST_FILES = [
+    "test_gateway_faults",
+    "test_failures",
+    "test_gateway_answers",
+    "test_vllm_deaths",
+    "test_strangers",
+    "test_gateway_calls",
+    "test_sabotage",
+    "test_answers",
+    "test_gateway_full_pool",
+    "test_versions",
+    "test_sidecar_deaths",
+]
+
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--stock-vllm", action="store_true", help="leave async scheduling off")
@@ -19,6 +34,12 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     Vllm.is_like_gpu = not config.getoption("--stock-vllm")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    places = {name: place for place, name in enumerate(LONGEST_FILES)}
+    items.sort(key=lambda item: places.get(item.path.stem, len(places)))
 
 
 def pytest_xdist_auto_num_workers() -> int:

@@ -53,8 +53,14 @@ pub fn build_tests() -> Result<PathBuf> {
 
 /// Tests the wheel that users get, on a vLLM as they get it.
 pub fn test_released_wheel() -> Result<()> {
-    let mut pytest = pytest(&build_released_wheel()?, &RELEASED)?;
-    run_command(pytest.args(["--stock-vllm", "tests/test_one_vllm.py"]))
+    let home = build_released_wheel()?;
+    // The test that it has no switch for sabotage compares it with a wheel that has one.
+    if !Path::new("target/vllm").join(SABOTAGED.name).exists() {
+        build_wheel(&home, &SABOTAGED)?;
+    }
+    let no_switch = "tests/test_sabotage.py::test_the_wheel_that_users_get_has_no_such_switch";
+    let tests = ["tests/test_one_vllm.py", "tests/test_like_gpu.py", no_switch];
+    run_command(pytest(&home, &RELEASED)?.arg("--stock-vllm").args(tests))
 }
 
 /// Returns vLLM's home.
