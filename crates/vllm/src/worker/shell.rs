@@ -14,6 +14,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description, Request};
+use super::frames::Frames;
 use super::{Action, Engine, Event, Job, Worker};
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
@@ -30,6 +31,7 @@ const POOL_METRICS: [&str; 9] =
 pub struct WorkerShell {
     worker: Worker,
     callers: Callers,
+    frames: Frames,
     vllm: Server,
     jobs: BTreeMap<Job, AbortHandle>,
     allow_faults: bool,
@@ -56,6 +58,7 @@ pub fn start(
     Driver::start(WorkerShell {
         worker,
         callers: Callers::default(),
+        frames: Frames::default(),
         vllm,
         jobs: BTreeMap::new(),
         allow_faults,
@@ -273,10 +276,12 @@ impl Shell for WorkerShell {
         self.worker.tick(now);
     }
 
-    fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
+    fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
         while let Some(action) = self.worker.poll_action() {
             match action {
-                Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Action::Reply(caller, reply) => {
+ self.frames.push(now, (caller, reply), |to, it| self.callers.reply(to, it));
+ }
                 Action::Start(job, request) => {
                     // With no engine, it is one that no vLLM has.
                     let layout = self.worker.info.as_ref().map(|it| it.layout.clone());
@@ -293,7 +298,9 @@ impl Shell for WorkerShell {
             let run = || tokio::spawn(run_sample(request, self.vllm.clone(), driver.clone()));
             self.samples.entry(source).or_insert_with(run);
         }
-        Some(self.worker.wake_at())
+        let streams = self.worker.decode.stepping();
+        let due_at = self.frames.flush(now, streams, |to, it| self.callers.reply(to, it));
+        Some(self.worker.wake_at().min(due_at.unwrap_or(Duration::MAX)))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The worker's decisions, with the test in vLLM's place.
 
+use std::time::Instant;
+
 use baton_protocol::{
     AttemptId, BlockHash, BodyDigest, Destination, Detach, NodeId, Prefill, Priority, RequestKey,
     Reserve, Sampling, SealedLog, StreamId, Tenant,
@@ -170,6 +172,30 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
         worker.handle(ms(80 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
     }
     assert_eq!((2..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 3);
+}
+
+/// The quickest of many steps, so that a busy machine does not count.
+#[test]
+fn a_token_costs_no_more_in_a_large_batch() {
+    let time_of_a_token = |streams: u64| {
+        let mut worker = Worker::new(Role::Decode, Some(ItlObjective(Duration::from_secs(600))));
+        worker.engine_found(Engine { pool_tokens: 1 << 30, ..engine(4096, Role::Decode) });
+        for attempt in (1..=streams).map(AttemptId) {
+            let Call::Reserve(usual) = reserve(0, 0) else { unreachable!() };
+            assert!(is_admitted(&mut worker, Call::Reserve(Reserve { attempt, ..usual })));
+            let (prompt, log, handle) = (vec![TokenId(0)], Vec::new(), "{}".into());
+            worker.call(NOW, GATEWAY, Call::Pull { attempt, prompt, log, handle, is_suspect: false });
+        }
+        let step = |number: u64| {
+            let (began, token) = (Instant::now(), Event::Tokens(vec![TokenId(7)], None));
+            (1..=streams).for_each(|job| worker.handle(ms(50 * number), Job(job), token.clone()));
+            assert!(actions(&mut worker).len() as u64 >= streams);
+            began.elapsed() / streams as u32
+        };
+        (0..90).map(step).min().unwrap()
+    };
+    let (small, large) = (time_of_a_token(16), time_of_a_token(1024));
+    assert!(large < 5 * small, "{small:?} among 16 streams, and {large:?} among 1,024");
 }
 
 #[test]

@@ -1,0 +1,48 @@
+//! What a decode must know of all its streams to take one token.
+//!
+//! Counting that for each token would cost the square of the batch in each step. So it is counted
+//! when streams come or go, and once in each step, since they grow.
+
+use rustc_hash::FxHashMap;
+
+use super::Job;
+use super::stream::Stream;
+
+#[derive(Default)]
+pub(super) struct Census {
+    /// Each job's place among the streams.
+    places: FxHashMap<Job, usize>,
+    /// The streams that have a token, and are not paused.
+    pub(super) stepping: usize,
+    /// vLLM may have paused a stream.
+    pub(super) is_crowded: bool,
+    /// For how many more events it holds.
+    events_left: usize,
+}
+
+impl Census {
+    pub(super) fn new(streams: &[Stream], paused: usize, is_crowded: bool) -> Self {
+        let places = streams.iter().enumerate().filter_map(|(place, it)| Some((it.job?, place)));
+        Self {
+            places: places.collect(),
+            stepping: streams.iter().filter(|it| it.has_stepped()).count() - paused,
+            is_crowded,
+            events_left: streams.len(),
+        }
+    }
+
+    /// Call this when a stream comes, goes, begins or changes its owner.
+    pub(super) fn expire(&mut self) {
+        self.events_left = 0;
+    }
+
+    pub(super) fn has_expired(&self) -> bool {
+        self.events_left == 0
+    }
+
+    /// Counts an event, and returns the place of its stream.
+    pub(super) fn find(&mut self, job: Job) -> Option<usize> {
+        self.events_left = self.events_left.saturating_sub(1);
+        self.places.get(&job).copied()
+    }
+}
