@@ -53,6 +53,9 @@ def _take_log(request: EngineCoreRequest) -> list[int]:
     if type(count) is not int or not 0 < count < len(tokens):
         return []
     request.prompt_token_ids, log = tokens[:-count], list(tokens[-count:])
+    # From 0.34 on, the API server may have hashed the longer prompt.
+    if hasattr(request, "block_hashes"):
+        request.block_hashes = None
     params.extra_args[LOG] = log
     params.max_tokens += count
     params.min_tokens += count if params.min_tokens else 0

@@ -74,6 +74,10 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
         ),
         "weights that are sent to it while it runs": config.weight_transfer_config is not None,
         "sleep mode, which can discard the weights": model.enable_sleep_mode,
+        # A page is sealed as its step ends, and vLLM would go on after that step had failed.
+        "`--enable-fault-tolerance`, which could leave a failed step's pages in its pool": (
+            parallel.enable_fault_tolerance
+        ),
         "an engine in its caller's process": not envs.VLLM_ENABLE_V1_MULTIPROCESSING,
         # Nothing would keep a client's `kv_transfer_params` from either of these API servers.
         "the Rust frontend": envs.VLLM_USE_RUST_FRONTEND,

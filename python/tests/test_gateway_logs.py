@@ -58,7 +58,9 @@ def outliving_its_decode(fleet: Fleet, body: Json) -> Stream:
         assert not stream.finish_reason
     doomed.start()
     doomed.wait_until_ready()
-    wait_until(lambda: fleet.gateways[0].metric("baton_workers", stage="decode") == 2, "it was back")
+    wait_until(
+        lambda: fleet.gateways[0].metric("baton_workers", stage="decode") == 2, "it was back"
+    )
     assert stream.finish_reason and not stream.error, stream
     return stream
 

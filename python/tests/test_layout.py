@@ -116,6 +116,7 @@ def attached(config: VllmConfig) -> BatonConnector:
     it, core = connector(config), mock.create_autospec(EngineCoreProc, instance=True)
     core.scheduler = mock.create_autospec(Scheduler, instance=True)
     core.model_executor = mock.Mock()
+    core.structured_output_manager = mock.create_autospec(StructuredOutputManager, instance=True)
     EngineCoreProc.collective_rpc(core, hooks.ATTACH)
     return it
 
@@ -250,6 +251,7 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
         ({"parallel_config.decode_context_parallel_size": 2}, {}, "context"),
         ({"speculative_config": mock.Mock(method="ngram")}, {}, "speculative decoding on CPU"),
         ({"model_config.enable_sleep_mode": True}, {}, "sleep mode"),
+        ({"parallel_config.enable_fault_tolerance": True}, {}, "`--enable-fault-tolerance`"),
         ({"kv_transfer_config.enable_kv_checksum": True}, {}, "checks each page itself"),
     ],
 )
