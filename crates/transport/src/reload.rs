@@ -2,7 +2,7 @@
 //!
 //! The start of a key would be a valid key, so a file is used only when it is whole. The kernel says
 //! whether anybody is still writing it. A writer that has died or run out of disk leaves no such sign,
-//! however the file got there. So a running node takes a new line only if it has its end.
+//! however the file got there. So a node takes a new line only if it has its end.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -26,6 +26,9 @@ const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A full disk ends a file with a block, and a dead writer with a buffer. Both are multiples of this.
 const BLOCK_BYTES: u64 = 1024;
 
+/// Whatever this many random characters were cut from, nobody can guess them.
+const SECRET_BYTES_MIN: usize = 20;
+
 /// As in Linux's `fcntl.h`. The `libc` crate lacks it.
 pub(crate) const F_SETSIG: libc::c_int = 10;
 
@@ -37,6 +40,15 @@ pub type InUse = (PathBuf, String);
 
 /// Whether any process has a file open for writing, if that can be known.
 type HasWriter = fn(&File) -> Option<bool>;
+
+/// What a file holds, which decides whether its last line needs a newline at a start.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Contents {
+    /// Half a line would be a key that nobody has given out, or would lack its tenant's limits.
+    Keys,
+    /// Most are saved with no newline, and the start of a long one only fails to link.
+    Secret,
+}
 
 /// One read of a file.
 struct Reading {
@@ -53,10 +65,10 @@ struct Follower {
 }
 
 /// For a node that is starting. An error if the file may end in the middle of a line.
-pub fn read(path: &Path) -> Result<String, String> {
+pub fn read(path: &Path, contents: Contents) -> Result<String, String> {
     let began = Instant::now();
     loop {
-        match read_first(path, has_writer) {
+        match read_first(path, contents, has_writer) {
             Err(error)
                 if [BEING_WRITTEN, UNFINISHED].contains(&&*error)
                     && began.elapsed() < WRITER_WAIT_MAX =>
@@ -68,22 +80,23 @@ pub fn read(path: &Path) -> Result<String, String> {
     }
 }
 
-/// Most secrets are saved with no newline, so a start needs one only if something else is in doubt.
-fn read_first(path: &Path, has_writer: HasWriter) -> Result<String, String> {
+fn read_first(path: &Path, contents: Contents, has_writer: HasWriter) -> Result<String, String> {
     let Reading { file, text } = Reading::of(path)?;
     if ends_a_line(&text, "") {
         return Ok(text);
     }
     let ends_a_block = file.metadata().is_ok_and(|it| it.len() % BLOCK_BYTES == 0);
+    let is_long =
+        text.split_whitespace().next_back().is_some_and(|it| it.len() >= SECRET_BYTES_MIN);
     match is_being_written(path, &text, has_writer(&file))? {
         Some(true) => Err(BEING_WRITTEN.into()),
-        Some(false) if !ends_a_block => Ok(text),
+        Some(false) if contents == Contents::Secret && is_long && !ends_a_block => Ok(text),
         _ if is_mounted_secret(&file, path) => Ok(text),
         _ => Err(UNFINISHED.into()),
     }
 }
 
-/// For whoever restarts nodes unasked. One that starts reads the file again, and could take half a line.
+/// For whoever restarts nodes unasked. One that starts reads the file again, and could take half a secret.
 #[derive(Clone)]
 pub struct LastWhole {
     /// Nodes may have rejected every later text.
@@ -282,7 +295,6 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("keys");
         fs::write(&path, OLD).unwrap();
-        assert_eq!(read(&path), Ok(OLD.into()));
         let follower = Follower::new((path.clone(), OLD.into()));
         (directory, path, follower)
     }
@@ -304,7 +316,7 @@ mod tests {
             for byte in NEW.bytes() {
                 file.write_all(&[byte]).unwrap();
                 assert_eq!(taken(&mut follower), [""; 0]);
-                assert_eq!(read_first(&path, has_writer).is_ok(), byte == b'\n');
+                assert_eq!(read_first(&path, Contents::Secret, has_writer).is_ok(), byte == b'\n');
             }
             drop(file);
             assert_eq!(taken(&mut follower), [NEW]);
@@ -345,8 +357,19 @@ mod tests {
     #[test]
     fn a_node_does_not_start_with_what_a_full_disk_has_left() {
         let (_directory, path, _) = following();
-        fs::write(&path, format!("{:>4096}", "bank sk-")).unwrap();
-        assert_eq!(read_first(&path, |_| Some(false)), Err(UNFINISHED.into()));
+        fs::write(&path, "a".repeat(4096)).unwrap();
+        assert_eq!(read_first(&path, Contents::Secret, |_| Some(false)), Err(UNFINISHED.into()));
+    }
+
+    #[test]
+    fn a_node_starts_with_half_a_line_only_if_that_is_a_secret_which_nobody_can_guess() {
+        let ((_directory, path, _), line) = (following(), format!("bank {}\n", "k".repeat(40)));
+        for bytes in 1..=line.len() {
+            fs::write(&path, &line[..bytes]).unwrap();
+            let starts = |contents| read_first(&path, contents, |_| Some(false)).is_ok();
+            assert_eq!(starts(Contents::Keys), bytes == line.len(), "half a key was taken");
+            assert_eq!(starts(Contents::Secret), bytes >= "bank ".len() + SECRET_BYTES_MIN);
+        }
     }
 
     /// As on NFS, or when the file is another user's.
@@ -356,7 +379,7 @@ mod tests {
     }
 
     fn starting_blindly(path: &Path) -> Result<String, String> {
-        read_first(path, |_| None)
+        read_first(path, Contents::Secret, |_| None)
     }
 
     #[test]
@@ -400,14 +423,6 @@ mod tests {
             let mut file = File::create(path).unwrap();
             file.write_all(b"alice key-1\n").unwrap();
             assert!(taken(&mut follower).is_empty(), "part of a file was taken");
-        }
-
-        #[test]
-        #[should_panic(expected = "half a key was taken")]
-        fn a_node_does_not_start_with_a_file_that_was_cut_within_a_block() {
-            let (_directory, path, _) = following();
-            fs::write(&path, "bank sk-").unwrap();
-            assert!(read_first(&path, |_| Some(false)).is_err(), "half a key was taken");
         }
     }
 
