@@ -2,16 +2,20 @@
 
 They are read at each scrape. vLLM passes on a connector's figures only when it steps, so an idle
 engine would show pages in quarantine long after they had come back. What it passes on here, once,
-is where the sidecars are.
+is where the sidecars are. With several API servers only one is told, and it tells the others.
 """
 
+import json
+import os
 from collections.abc import Iterable
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException
+from pathlib import Path
 from typing import Any
 
 from prometheus_client import REGISTRY, Metric
 from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.multiprocess import MultiProcessCollector
 from prometheus_client.parser import text_string_to_metric_families
 from prometheus_client.registry import Collector
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
@@ -43,12 +47,27 @@ class SidecarMetrics(KVConnectorPromMetrics, Collector):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._admin_ports: dict[int, list[str]] = {}
-        REGISTRY.register(self)
+        # Where vLLM's processes leave their metrics for each other, if there are several.
+        self._folder = os.environ.get("PROMETHEUS_MULTIPROC_DIR")
+        if self._folder is None:
+            REGISTRY.register(self)
+        else:
+            # vLLM then scrapes a registry of its own, with this collector alone.
+            collect = MultiProcessCollector.collect
+            MultiProcessCollector.collect = lambda it: [*collect(it), *self.collect()]  # type: ignore[method-assign]
 
     def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
         self._admin_ports[engine_idx] = transfer_stats_data["admin"]
+        if self._folder is not None:
+            (draft := Path(self._folder, f"baton-{engine_idx}.draft")).write_text(
+                json.dumps([engine_idx, transfer_stats_data["admin"]])
+            )
+            draft.replace(draft.with_suffix(".json"))
 
     def collect(self) -> Iterable[Metric]:
+        if self._folder is not None:
+            files = Path(self._folder).glob("baton-*.json")
+            self._admin_ports |= dict(json.loads(it.read_text()) for it in files)
         up = GaugeMetricFamily("baton_agent_up", "Whether the sidecar answered this scrape.")
         families: dict[str, Metric] = {up.name: up}
         for engine, addresses in list(self._admin_ports.items()):
