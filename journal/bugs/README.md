@@ -442,3 +442,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A gateway that reached one replica showed no trouble](a-gateway-that-reached-one-replica.md)
 - [A slow look-up was taken for a silent etcd](a-slow-look-up-of-etcd.md)
 - [An answer with state was drawn again](an-answer-with-state-was-drawn-again.md)
+- [A page was sealed before its step was known to have succeeded](a-page-sealed-before-its-step-succeeded.md)
+- [Half a key was valid at a start](half-a-key-at-a-start.md)
+- [A slow copy was taken for a hung engine](a-slow-copy-was-taken-for-a-hang.md)
+- [Pools took more than their machine had](pools-took-more-than-their-machine.md)
+- [The metrics vanished with two API servers](metrics-vanished-with-two-api-servers.md)
+- [A decode walked every stream for each token](a-decode-walked-every-stream-for-each-token.md)

@@ -3,7 +3,7 @@
 A page is one block across all layers. What is inside a block is the engine's business.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
 
@@ -33,14 +33,28 @@ class Blocks:
         for layer in self._layers:
             layer[block].zero_()
 
-    def copy_out(self, blocks: Sequence[int], pool: torch.Tensor, pages: Sequence[int]) -> None:
+    def copy_out(
+        self,
+        blocks: Sequence[int],
+        pool: torch.Tensor,
+        pages: Sequence[int],
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> None:
         """`pool` has a row of bytes for each page."""
         for layer, part, these_blocks, these_pages in self._pieces(blocks, pool, pages):
             part.index_copy_(0, these_pages, layer.index_select(0, these_blocks).cpu())
+            on_progress()
 
-    def copy_in(self, blocks: Sequence[int], pool: torch.Tensor, pages: Sequence[int]) -> None:
+    def copy_in(
+        self,
+        blocks: Sequence[int],
+        pool: torch.Tensor,
+        pages: Sequence[int],
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> None:
         for layer, part, these_blocks, these_pages in self._pieces(blocks, pool, pages):
             layer.index_copy_(0, these_blocks, part.index_select(0, these_pages).to(layer.device))
+            on_progress()
 
     def _pieces(
         self, blocks: Sequence[int], pool: torch.Tensor, pages: Sequence[int]

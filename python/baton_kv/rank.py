@@ -1,11 +1,13 @@
 """One worker's saves and loads. It runs on the worker's own thread, around each forward pass."""
 
+import time
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field, replace
 from threading import Thread
 from typing import cast
 
-from .copy import Blocks
+from .copy import BLOCKS_AT_ONCE, Blocks
 from .params import Holder
 from .sidecar import Pages, Sidecar, Supervisor, TransferError, log
 
@@ -14,6 +16,12 @@ SAMPLES_MAX = 64
 
 # How long running streams may wait for the pages of a save that no request depends on.
 OPTIONAL_SAVE_SECONDS = 0.25
+
+# How long loads may keep running streams waiting in one step. The rest is copied in later steps.
+LOAD_SECONDS = 0.1
+
+# How often a copy that takes longer than this says that it has got further.
+REPORT_SECONDS = 0.25
 
 
 @dataclass
@@ -52,8 +60,10 @@ class _Fetch:
     sidecar: Sidecar
     id: int
     pages: Future[Pages]
+    # Those that have yet to be filled, from the pages after the first `skipped`.
     blocks: list[int] = field(default_factory=list)
     skipped: int = 0
+    on_progress: Callable[[], None] | None = None
 
 
 class Rank:
@@ -82,7 +92,7 @@ class Rank:
             return log.warning("Baton cannot hand a prompt on: %s", error)
         places = zip(blocks_by_name.values(), pages, strict=True)
         wanted = {page: block for block, page in places if page is not None}
-        self.blocks.copy_out(list(wanted.values()), pool, list(wanted))
+        self.blocks.copy_out(list(wanted.values()), pool, list(wanted), _reporter(sidecar))
         sidecar.filled(id)
 
     def begin(self, load: Load) -> None:
@@ -131,21 +141,46 @@ class Rank:
             self._samples[source].start()
 
     def finish(self, aborted: set[str]) -> tuple[set[str], set[str]]:
-        """Copies in what has arrived. Returns the loads that have ended, and those that failed.
+        """Copies in what has arrived, for a step's turn. Returns the loads that have ended, and
+        those that failed.
 
-        Each load ends exactly once. No NIC can reach vLLM's blocks, so an abort waits for nothing.
+        Each load ends exactly once. No NIC can reach vLLM's blocks, and no copy is under way between
+        two steps, so an abort waits for nothing.
         """
-        ended = {it for it, fetch in self._fetches.items() if it in aborted or fetch.pages.done()}
-        failed = set()
-        for request in ended:
-            fetch = self._fetches.pop(request)
-            if request not in aborted:
-                try:
-                    pool, pages = fetch.pages.result()
-                    wanted = pages[fetch.skipped :][: len(fetch.blocks)]
-                    self.blocks.copy_in(fetch.blocks, pool, cast(list[int], wanted))
-                except TransferError as error:
-                    log.warning("Baton did not load %s: %s", request, error)
-                    failed.add(request)
+        ended, failed = aborted & self._fetches.keys(), set()
+        arrived = [id for id, it in self._fetches.items() if it.pages.done() and id not in aborted]
+        until = time.monotonic() + LOAD_SECONDS
+        for request in sorted(arrived, key=lambda it: len(self._fetches[it].blocks)):
+            fetch = self._fetches[request]
+            if error := fetch.pages.exception():
+                log.warning("Baton did not load %s: %s", request, error)
+                failed.add(request)
+            if error or self._copy_in(fetch, until):
+                ended.add(request)
+        for fetch in map(self._fetches.pop, ended):
             fetch.sidecar.release(fetch.id)
         return ended, failed
+
+    def _copy_in(self, fetch: _Fetch, until: float) -> bool:
+        """Returns whether it is all there."""
+        pool, pages = fetch.pages.result()
+        fetch.on_progress = on_progress = fetch.on_progress or _reporter(fetch.sidecar)
+        while fetch.blocks and time.monotonic() < until:
+            blocks, fetch.blocks = fetch.blocks[:BLOCKS_AT_ONCE], fetch.blocks[BLOCKS_AT_ONCE:]
+            wanted = pages[fetch.skipped : fetch.skipped + len(blocks)]
+            self.blocks.copy_in(blocks, pool, cast(list[int], wanted), on_progress)
+            fetch.skipped += len(blocks)
+        return not fetch.blocks
+
+
+def _reporter(sidecar: Sidecar) -> Callable[[], None]:
+    """Tells of one copy's progress, once it has proved slow."""
+    told_at = time.monotonic()
+
+    def report() -> None:
+        nonlocal told_at
+        if (now := time.monotonic()) >= told_at + REPORT_SECONDS:
+            told_at = now
+            sidecar.copying()
+
+    return report

@@ -56,6 +56,8 @@ class Settings:
     pages: int
     block_bytes: int
     layout: str
+    # If given, `pages` is only the most that it takes: so many ranks share this machine's memory.
+    ranks: int | None = None
     faults: bool = False
     restarts: int = 0
     # More of the sidecar's flags, as `transport_flags` makes them.
@@ -122,9 +124,10 @@ class Sidecar:
         hello = json.loads(line)
         self.address: str = hello["address"]
         self.admin: str = hello["admin"]
+        self.pages: int = hello["pages"]
         with open(memory, "r+b") as file:
             pool = torch.frombuffer(mmap.mmap(file.fileno(), 0), dtype=torch.uint8)
-        self._pool = pool.view(settings.pages, hello["stride"])
+        self._pool = pool.view(self.pages, hello["stride"])
         self.is_wanted = True
         self._ids = itertools.count()
         self._lock, self._sending = threading.Lock(), threading.Lock()
@@ -145,6 +148,10 @@ class Sidecar:
     def search(self, names: list[str], holder: object) -> tuple[int, Future[Pages]]:
         """As many of the first pages as can be found, checked. Follow it with `release`."""
         return self._ask(op="search", names=names, holder=holder)
+
+    def copying(self) -> None:
+        """Says that a slow copy has got further, so that Baton's worker waits for it."""
+        self._send(op="copying")
 
     def empty(self) -> None:
         self._send(op="empty")
@@ -266,7 +273,7 @@ class Supervisor:
                 log.info(
                     "Baton's sidecar for %s: pid %d, calls %s, admin %s, %d pages of %d bytes",
                     *(settings.name.replace("-", " "), sidecar.process.pid, sidecar.address),
-                    *(sidecar.admin, settings.pages, settings.block_bytes),
+                    *(sidecar.admin, sidecar.pages, settings.block_bytes),
                 )
                 if not first.done():
                     first.set_result(None)
@@ -281,4 +288,6 @@ class Supervisor:
                 settings = replace(
                     settings, listen=sidecar.address, admin=sidecar.admin, restarts=restarts
                 )
+                # The scheduler has been told this size.
+                settings = replace(settings, pages=sidecar.pages, ranks=None)
             time.sleep(max(0.0, began + RESTART_SECONDS - time.monotonic()))

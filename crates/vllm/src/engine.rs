@@ -18,6 +18,7 @@ pub struct Hello {
     /// Where other sidecars call.
     pub address: SocketAddr,
     pub admin: SocketAddr,
+    pub pages: u32,
     /// From the start of one page to the start of the next.
     pub stride: usize,
 }
@@ -59,6 +60,8 @@ pub enum Order {
     },
     /// The connector has read the pages of a fetch or a search, or no longer wants those of any order.
     Release { id: Id },
+    /// The connector is slow with a copy, and has got further. Its engine makes no token meanwhile.
+    Copying,
     /// Forgets every cached page.
     Empty,
 }

@@ -37,11 +37,16 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 /// within this, which doubles each time, in case the pages are only slow.
 const LEASE_AFTER_SENT: Duration = Duration::from_secs(4);
 
+/// Progress counts only after this, or a busy worker would never give a stream up.
+const SLOW_AFTER: Duration = Duration::from_millis(500);
+
 pub(crate) struct Fetches {
     pub(crate) actions: VecDeque<Action>,
     pub(crate) answers: VecDeque<Answer>,
     /// In the order of [`Outcome::NAMES`].
     pub(crate) outcomes: [u64; Outcome::NAMES.len()],
+    /// How often a slow fetch has got further.
+    pub(crate) slow_reports: u64,
     layout: Arc<str>,
     peers: BTreeMap<SocketAddr, Peer>,
     waiting: BTreeMap<Id, Fetch>,
@@ -110,6 +115,7 @@ impl Fetches {
             actions: VecDeque::new(),
             answers: VecDeque::new(),
             outcomes: Default::default(),
+            slow_reports: 0,
             layout,
             peers: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -164,6 +170,13 @@ impl Fetches {
             let call = Call::SendPages { attempt, blocks: names.clone(), destination };
             self.actions.push_back(Action::Call(*source, call));
         }
+    }
+
+    /// More of an attempt's pages have arrived, or have been checked.
+    pub(crate) fn progressed(&mut self, attempt: AttemptId) {
+        let began_at = self.open.get(&attempt).map(|(_, fetch)| fetch.began_at);
+        self.slow_reports +=
+            u64::from(began_at.is_some_and(|at| at + SLOW_AFTER < self.advanced_at));
     }
 
     pub(crate) fn reply(

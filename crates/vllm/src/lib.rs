@@ -14,6 +14,7 @@
 //! router needs. Behind Baton's own gateway, each vLLM also has a [`worker`].
 
 mod action;
+mod claims;
 pub mod engine;
 mod fetches;
 mod prefixes;
@@ -23,4 +24,5 @@ mod source;
 pub mod worker;
 
 pub use action::Action;
+pub use claims::{Claim, Size};
 pub use sidecar::{Settings, Sidecar, sealed_bytes};

@@ -85,7 +85,7 @@ pub fn start(
         rdma: options.rdma,
     };
     let (devices, supervisor) = Devices::start(&memory, setup, options.nic_listener)?;
-    greet(&engine, &Hello { address, admin, stride: page_bytes }, &memory)?;
+    greet(&engine, &Hello { address, admin, pages: options.pages, stride: page_bytes }, &memory)?;
     engine.set_nonblocking(true)?;
 
     let (sender, answers) = mpsc::channel(ANSWERS_MAX);

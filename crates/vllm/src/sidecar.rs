@@ -49,6 +49,8 @@ pub struct Sidecar<M> {
     fetches: Fetches,
     prefixes: Prefixes,
     outbox: Outbox,
+    /// How often the connector has said that a slow copy got further.
+    copy_reports: u64,
 }
 
 impl<M: Memory> Sidecar<M> {
@@ -67,6 +69,7 @@ impl<M: Memory> Sidecar<M> {
             fetches: Fetches::new(layout.clone()),
             prefixes: Prefixes::default(),
             outbox: Outbox::default(),
+            copy_reports: 0,
             layout,
             nic_address,
         }
@@ -95,6 +98,7 @@ impl<M: Memory> Sidecar<M> {
                     &mut self.outbox,
                 );
             }
+            Order::Copying => self.copy_reports += 1,
             Order::Empty => self.cache.discard_all(),
             Order::Release { id } => {
                 let pins = self.fetches.release(id);
@@ -185,6 +189,9 @@ impl<M: Memory> Sidecar<M> {
                 transfer::Action::Reply(ENGINE, Reply::Granted { attempt, destination }) => {
                     self.fetches.granted(attempt, destination);
                 }
+                transfer::Action::Reply(ENGINE, Reply::Progress { attempt }) => {
+                    self.fetches.progressed(attempt);
+                }
                 transfer::Action::Reply(ENGINE, _) => {}
                 action => return Some(Action::Transfer(action)),
             }
@@ -218,6 +225,7 @@ impl<M: Memory> Sidecar<M> {
             "page_bytes": self.page_bytes,
             "nic": self.nic_address,
             "has_moved_pages": has_fetched || self.outgoing.has_sent(),
+            "progress": {"copies": self.copy_reports, "fetches": self.fetches.slow_reports},
             "pages": Value::from_iter(self.cache.pages_by_state()),
             "tickets": self.incoming.status(now, self.pool()),
         })

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use anyhow::{Context, Result};
 use baton_protocol::Role;
 use baton_transport::FenceKind;
-use baton_vllm::{Settings, shell};
+use baton_vllm::{Claim, Settings, Size, sealed_bytes, shell};
 
 use super::args::Common;
 use super::nic;
@@ -24,6 +24,9 @@ pub struct SidecarArgs {
     /// The size of the pool.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pages: u32,
+    /// Take fewer pages if that is more than a share of the memory, as one of an engine's N ranks.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    ranks: Option<u32>,
     /// The size of one of the engine's blocks, across all layers.
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u32).range(1..))]
     block_bytes: u32,
@@ -55,6 +58,9 @@ pub fn sidecar(args: SidecarArgs) -> Result<()> {
     #[cfg(not(feature = "sabotage"))]
     let sabotage = baton_worker::Sabotage::default();
 
+    let share = args.ranks.map(|ranks| Size::Share { pages_max: args.pages, ranks });
+    let size = share.unwrap_or(Size::Exactly(args.pages));
+    let claim = Claim::new(size, sealed_bytes(args.block_bytes as usize))?;
     run(true, async {
         let mut node = Node::bind(&args.common, Role::Decode)?;
         let nic_listener = node.ports.listen_for_nic(args.nic_listen).await?;
@@ -65,7 +71,7 @@ pub fn sidecar(args: SidecarArgs) -> Result<()> {
         };
         let options = shell::Options {
             settings,
-            pages: args.pages,
+            pages: claim.pages,
             block_bytes: args.block_bytes as usize,
             encryption: args.path.encryption(),
             rdma: args.path.rdma(FenceKind::Revoke)?,

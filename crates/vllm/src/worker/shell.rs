@@ -9,13 +9,14 @@ use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, ItlObjective, NodeId, Reply, Role, ServedModel};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::task::{AbortHandle, JoinHandle};
+use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description, Request};
 use super::frames::Frames;
-use super::{Action, Engine, Event, Job, Worker};
+use super::{Action, Engine, Event, Job, Progress, Worker};
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -116,7 +117,8 @@ async fn follow(
     let (vllm, sidecars) = (driver.inspect(|shell| shell.vllm.clone()), known.sidecars());
     while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
         let look = look_at(&sidecars[0], driver, nic_started);
-        let ((), is_same_sidecar) = tokio::join!(sleep(POLL_INTERVAL), look);
+        let progress = follow_progress(&sidecars, driver);
+        let ((), is_same_sidecar, ()) = tokio::join!(sleep(POLL_INTERVAL), look, progress);
         if !is_same_sidecar && is_replaced(&vllm, known).await {
             tracing::warn!(%vllm, "vLLM has restarted");
             return driver.with(|shell, now| {
@@ -199,12 +201,30 @@ async fn look_at(
     is_same
 }
 
+/// Any rank's copy holds up the whole engine.
+async fn follow_progress(sidecars: &[Server], driver: &Driver<WorkerShell>) {
+    let ask = |(rank, sidecar): (usize, Server)| {
+        let driver = driver.clone();
+        async move {
+            if let Ok(progress) = Progress::deserialize(&status_of(&sidecar).await["progress"]) {
+                driver.with(|shell, now| shell.worker.handle_progress(now, rank, progress));
+            }
+        }
+    };
+    JoinSet::from_iter(sidecars.iter().cloned().enumerate().map(ask)).join_all().await;
+}
+
+/// Null if it does not answer.
+async fn status_of(sidecar: &Server) -> Value {
+    let status = timeout(POLL_INTERVAL, client::get::<Value>(sidecar, "/status")).await;
+    status.ok().and_then(Result::ok).unwrap_or_default()
+}
+
 /// The NIC of a rank that has yet to move a page. Once all have, this engine is not asked again.
 /// A sidecar that does not answer has proved nothing, and goes by its admin port.
 async fn unreached_nic(sidecars: &[Server]) -> Option<Arc<str>> {
     for sidecar in sidecars {
-        let status = timeout(POLL_INTERVAL, client::get::<Value>(sidecar, "/status")).await;
-        let status = status.ok().and_then(Result::ok).unwrap_or_default();
+        let status = status_of(sidecar).await;
         if status["has_moved_pages"] != true {
             return Some(status["nic"].as_str().unwrap_or(&sidecar.to_string()).into());
         }
@@ -280,8 +300,8 @@ impl Shell for WorkerShell {
         while let Some(action) = self.worker.poll_action() {
             match action {
                 Action::Reply(caller, reply) => {
- self.frames.push(now, (caller, reply), |to, it| self.callers.reply(to, it));
- }
+                    self.frames.push(now, (caller, reply), |to, it| self.callers.reply(to, it));
+                }
                 Action::Start(job, request) => {
                     // With no engine, it is one that no vLLM has.
                     let layout = self.worker.info.as_ref().map(|it| it.layout.clone());

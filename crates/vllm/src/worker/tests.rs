@@ -184,7 +184,11 @@ fn a_token_costs_no_more_in_a_large_batch() {
             let Call::Reserve(usual) = reserve(0, 0) else { unreachable!() };
             assert!(is_admitted(&mut worker, Call::Reserve(Reserve { attempt, ..usual })));
             let (prompt, log, handle) = (vec![TokenId(0)], Vec::new(), "{}".into());
-            worker.call(NOW, GATEWAY, Call::Pull { attempt, prompt, log, handle, is_suspect: false });
+            worker.call(
+                NOW,
+                GATEWAY,
+                Call::Pull { attempt, prompt, log, handle, is_suspect: false },
+            );
         }
         let step = |number: u64| {
             let (began, token) = (Instant::now(), Event::Tokens(vec![TokenId(7)], None));

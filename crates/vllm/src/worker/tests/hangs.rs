@@ -29,6 +29,41 @@ fn vllm_has_time_to_compute_a_paused_stream_again() {
 }
 
 #[test]
+fn a_slow_copy_is_waited_for_until_it_stands_still() {
+    let mut prefill = greeted(worker(Role::Prefill));
+    assert!(is_admitted(&mut prefill, prompt(1, 0, 1000)));
+    for mut worker in [greeted(streaming()), prefill] {
+        for second in 1..=20 {
+            assert!(!blames(&mut worker, 1000 * (second - 1), 1000 * second));
+            worker.handle_progress(ms(1000 * second), 1, Progress { copies: second, fetches: 0 });
+        }
+        worker.tick(ms(21_000));
+        let is_alive = |it| matches!(it, Action::Reply(_, Reply::Step(_) | Reply::Progress { .. }));
+        assert!(actions(&mut worker).into_iter().any(is_alive));
+        worker.handle_progress(ms(21_000), 1, Progress { copies: 20, fetches: 0 });
+        assert!(blames(&mut worker, 21_000, 24_000));
+    }
+}
+
+#[test]
+fn a_slow_fetch_keeps_its_stream_waiting_and_excuses_no_hang() {
+    let mut worker = greeted(worker(Role::Decode));
+    assert!(is_admitted(&mut worker, reserve(1, 0)));
+    worker.call(NOW, GATEWAY, pull(1, &[]));
+    let mut is_alive = |at, fetches| {
+        worker.handle_progress(ms(at), 0, Progress { copies: 0, fetches });
+        worker.tick(ms(at));
+        actions(&mut worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Progress { .. })))
+    };
+    assert!(is_alive(9000, 1) && !is_alive(12_000, 1));
+    let mut blames_at = |second: u64| {
+        worker.handle_progress(ms(1000 * second), 0, Progress { copies: 0, fetches: second });
+        blames(&mut worker, 1000 * second, 1000 * (second + 1))
+    };
+    assert!((12..15).any(&mut blames_at));
+}
+
+#[test]
 fn nobody_stays_blamed_once_vllm_has_spoken_again() {
     let mut prefill = greeted(worker(Role::Prefill));
     assert!(is_admitted(&mut prefill, prompt(1, 0, 1000)));

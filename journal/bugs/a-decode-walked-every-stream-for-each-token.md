@@ -1,0 +1,1 @@
+# A decode walked every stream for each token
