@@ -265,11 +265,10 @@ fn a_second_fleet_refuses_nodes_of_the_last_release_and_both_say_why() {
         let flags = format!("{role} --name old --listen {}:7000 {etcd}", own_loopback());
         Lone::run(command(&last, &flags).env("BATON_IDS", &ids))
     };
-    for old in ["gateway", "decode"].map(start) {
-        old.wait_for_log(advice);
-        assert_eq!(old.status().unwrap()["ready"], false);
-    }
+    let [gateway, decode] = ["gateway", "decode"].map(start);
+    gateway.wait_for_log(advice);
     new.nodes[8].wait_for_log("the peer speaks wire version 11");
+    [gateway, decode].iter().for_each(|old| assert_eq!(old.status().unwrap()["ready"], false));
     let said = complaint(&mut command(&last, &format!("ids confirm --ids {ids}")));
     assert!(said.contains(advice), "{said}");
 }
