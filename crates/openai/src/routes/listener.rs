@@ -34,9 +34,13 @@ impl Listener {
         take_turn(&OPENS[usize::from(tenant.0[0])]).await;
     }
 
-    pub(super) fn new(gateway: &Arc<Dispatcher>, id: Id, memory: &Memory) -> Result<Self, Error> {
+    pub(super) fn new(
+        gateway: &Arc<Dispatcher>,
+        (id, has_new_id): (Id, bool),
+        memory: &Memory,
+    ) -> Result<Self, Error> {
         let lease = memory.lease(Some(id.tenant), LISTENER_BYTES)?;
-        Ok(Self(Some((gateway.listen(id), lease))))
+        Ok(Self(Some((gateway.listen(id, has_new_id), lease))))
     }
 
     pub(super) async fn failure(&mut self) -> Error {

@@ -86,7 +86,7 @@ impl Api {
                 () = is_read.notified() => {}
                 () = Listener::wait_for_turn(id.tenant) => {}
             }
-            match Listener::new(&self.gateway, id, connection.memory()) {
+            match Listener::new(&self.gateway, (id, has_new_id), connection.memory()) {
                 Ok(listener) => early.insert(listener).failure().await,
                 Err(error) => error,
             }
@@ -94,8 +94,7 @@ impl Api {
         tokio::select! {
             biased;
             parsed = parse => parsed,
-            // No client knows a made-up ID yet, so none can cancel it.
-            error = cancelled, if !has_new_id => Err(error),
+            error = cancelled => Err(error),
         }
     }
 
