@@ -15,6 +15,7 @@ mod drain;
 mod early_refusals;
 mod endings;
 mod fleet_under_load;
+mod founding;
 mod host_memory;
 mod hostile_clients;
 mod http2_clients;

@@ -168,3 +168,17 @@ fn random_faults_find_the_mistakes_that_need_no_rare_order_of_messages() {
         assert!(seeds.any(|seed| is_caught(|| _ = simulate(seed, Some(mistake)))), "{mistake:?}");
     }
 }
+
+/// That is what the restoring of a running machine does, which the table is not meant to survive.
+#[test]
+fn a_follower_that_forgets_within_one_life_rejoins_once_its_leader_shows_that() {
+    let conditions = Conditions { mistake: Some(Mistake::TrustAnyProof), ..Conditions::of(3) };
+    let mut world = World::new(conditions, 0);
+    let [_, follower] = world.from_leader();
+    let (image, life) =
+        (world.machines[follower].disk.clone(), world.replica(follower).lives[follower]);
+    world.run(1_000);
+    world.forget(follower, 0).roll_back(&image);
+    world.recover();
+    assert!(world.replica(follower).lives[follower] > life);
+}
