@@ -2,6 +2,7 @@
 import itertools
 import math
 from collections import Counter, defaultdict
+from types import SimpleNamespace
 
 import grounds
 from model import WIDTH
@@ -34,6 +35,7 @@ class Bills:
 
     def __init__(self, judge):
         self.judge, self.check, self.pairs, by_connection = judge, judge.check, [], defaultdict(list)
+        self.unnamed = [c for c in judge.conns if not c.id and not c.head]
         for line in judge.of["line"]:
             by_connection[line.connection].append(line)
         self.entries, groups = [], defaultdict(lambda: ([], []))
@@ -42,11 +44,13 @@ class Bills:
             entry = lines[-1]
             entry.lines = lines
             self.entries.append(entry)
-            groups[entry.gateway, entry.tenant, entry.id][1].append(entry)
+            if getattr(entry, "outcome", None) == "gateway_lost":
+                self.for_a_lost_gateway(entry)
+            else:
+                groups[entry.gateway, entry.tenant, entry.id][1].append(entry)
             self.cadence(entry)
         for c in judge.conns:
             groups[c.gateway, *c.key][0].append(c)
-        self.unnamed = [c for c in judge.conns if not c.id and not c.head]
         self.unrecorded = [rule.at for rule in judge.of["rule"] if rule.status == 200]
         for conns, entries in groups.values():
             self.compare(conns, entries)
@@ -83,9 +87,25 @@ class Bills:
             return (killed < math.inf or not c.head) and self.received(c, killed - PERIOD) - slack <= end <= (got + slack if has_read_all else c.answer.limit)
         if has_read_all:
             return entry.outcome == (c.code or "ok") and 0 <= end - got <= slack * (not c.is_done)
+        return got <= end <= self.written_at_most(c)
+
+    def written_at_most(self, c: SimpleNamespace) -> int:
+        """The furthest place in its answer that can have been written to a client, which may have hung up before it had read that."""
+        judge, got = self.judge, self.received(c)
         is_in_step = (c.texts and not c.paused and len(judge.by_id[c.key]) == 1 and judge.fleet.profile != "instant"
                       and not judge.near(c.end, c.end + 1, 3) and not judge.is_stalled(c.end - 1, c.end + 1))
-        return got <= end <= (got if not grounds.UNREAD_TOKENS else got + UNREAD if is_in_step else c.answer.limit)
+        return got if not grounds.UNREAD_TOKENS else got + UNREAD if is_in_step else c.answer.limit
+
+    def for_a_lost_gateway(self, entry: SimpleNamespace) -> None:
+        """U2. A line that one gateway writes for another bills only what had been written to some client."""
+        def most(c: SimpleNamespace) -> int:
+            has_read_all = c.is_done or c.code or c.how == "broken" and not c.paused and not self.judge.is_stalled(c.end - 1, c.end + 1)
+            return self.received(c) + HELD_BACK * bool(c.answer.stops) if has_read_all else self.written_at_most(c)
+
+        conns = self.judge.by_id.get((entry.tenant, entry.id)) or [c for c in self.unnamed if c.tenant == entry.tenant]
+        start, end = entry.spans[0]
+        is_right = start == end and any(c.sent < entry.at and end <= most(c) for c in conns)
+        self.check("U2", is_right, entry.at, lambda: f"{entry.id} is billed up to {entry.spans}: {[(self.judge.name(c), self.received(c)) for c in conns[:5]]}")
 
     def compare(self, conns, entries):
         """U1, U2 and U3, for one request at one gateway."""

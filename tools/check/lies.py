@@ -153,6 +153,9 @@ def lies_of_the_log(judge):
     yield "a killed gateway that loses over 10 s", "U3", entry(lambda c, it: it.event == "progress" and c.texts[9][0] < judge.bills.killed_at(c) - 11), lose("progress")
     yield "a resume that is billed as a new answer", "U4", entry(lambda c, it: c.after and any(
         other.answer == it.answer and 0 < it.lines[0].at - other.at < 50 for other in judge.bills.entries)), lambda record: record.update(answer="new")
+    is_read = lambda c: c.code or c.is_done or c.how == "broken" and not c.paused and not judge.is_stalled(c.end - 1, c.end + 1)
+    lost = (it for it in judge.bills.entries if getattr(it, "outcome", None) == "gateway_lost" and all(map(is_read, judge.by_id.get((it.tenant, it.id), ()))))
+    yield "a dead gateway's bill for tokens that nobody got", "U2", next((("connection", it.connection) for it in lost), None), add(40000, 40000)
     yield "a wrong sum", "U5", ("type", "bill"), lambda record: record["rows"][0].update(replayed_tokens=record["rows"][0]["replayed_tokens"] + 1)
     yield "a lost first line", "U7", whole, lose("first")
     if any(f.kind == "disk" for f in judge.faults):
