@@ -8,11 +8,15 @@ use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{Append, Appends, LeaseId, Outcome, Rejection, StreamId};
+use baton_runtime::prefetch_line;
 
 use super::answer::{Answer, Run};
 use super::record::Record;
 use super::records::{Place, Records};
 use super::{Head, Planted, RuleMistake, Table};
+
+/// A record is touched once in a decode step, and is in no cache by then. So many are fetched together.
+const GROUP_APPENDS: usize = 32;
 
 /// A log that has used its room is given a quarter more, or at least this, so that few appends ask.
 const GROWTH_BYTES_MIN: u64 = 1024;
@@ -24,13 +28,29 @@ impl Table {
     pub(super) fn append_all(&mut self, lease: LeaseId, appends: &Appends) -> Outcome {
         let Self { head, leases, records, planted, .. } = self;
         let (held, mut rejected) = (&leases[&lease].held, Vec::new());
-        for (index, append) in (0..).zip(appends.iter()) {
-            // Its gateway takes all to have lost, which is always safe.
-            let Ok(append) = append else { return Outcome::Conflict };
-            let run = Run { lease, slot: append.slot, number: append.run };
-            let place = held.get(append.slot).ok_or(Rejection::Lost);
-            let result = place.and_then(|it| append_at(head, records, *planted, it, run, append));
-            rejected.extend(result.err().map(|it| (index, it)));
+        let (mut appends, mut group) =
+            ((0..).zip(appends.iter()), Vec::with_capacity(GROUP_APPENDS));
+        loop {
+            for (index, append) in appends.by_ref().take(GROUP_APPENDS) {
+                // Its gateway takes all to have lost, which is always safe.
+                let Ok(append) = append else { return Outcome::Conflict };
+                let place = held.get(append.slot);
+                place.into_iter().for_each(|it| records.prefetch(it));
+                group.push((index, place, append));
+            }
+            if group.is_empty() {
+                break;
+            }
+            for answer in group.iter().filter_map(|it| records.at(it.1?).answer.as_ref()) {
+                prefetch_line(answer.log.as_ptr_range().end);
+            }
+            for (index, place, append) in group.drain(..) {
+                let run = Run { lease, slot: append.slot, number: append.run };
+                let place = place.ok_or(Rejection::Lost);
+                let result =
+                    place.and_then(|it| append_at(head, records, *planted, it, run, append));
+                rejected.extend(result.err().map(|it| (index, it)));
+            }
         }
         Outcome::Appended(rejected)
     }

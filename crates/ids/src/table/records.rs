@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::Id;
+use baton_runtime::prefetch;
 
 use super::Settings;
 use super::record::Record;
@@ -104,6 +105,11 @@ impl Records {
     pub(super) fn at(&self, place: Place) -> &Record {
         let (page, index) = place.page_and_index();
         self.pages[page][index].as_ref().expect("a place goes with its record")
+    }
+
+    pub(super) fn prefetch(&self, place: Place) {
+        let (page, index) = place.page_and_index();
+        prefetch(&self.pages[page][index]);
     }
 
     /// For a change that alters neither its charge nor when it goes. Any other needs [`Self::update`].

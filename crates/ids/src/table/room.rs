@@ -17,7 +17,7 @@ use minicbor::{Decode, Encode};
 use super::Settings;
 
 /// What a record takes with its indexes and its beginning, by `examples/table_speed.rs`.
-pub(super) const RECORD_BYTES: u64 = 384;
+pub(super) const RECORD_BYTES: u64 = 400;
 
 /// The start of a tenant's hash. Two tenants that have the same only share their room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
