@@ -66,6 +66,9 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Requests, retries and cancels
 
 - [The ID table, and a gateway's client for it](id-table.md)
+- [An answer lives in the ID table](answers-in-the-table.md)
+- [Who gets the ID table's room](room-in-the-table.md)
+- [Shards, and what a token costs one](id-table-shards.md)
 - [A request's parts, and one word for each thing](a-requests-parts.md)
 - [The ID table's replicas](id-table-replicas.md)
 - [What the ID table left open: unheard streams, lost swaps, and a new table's first minute](id-table-gaps.md)

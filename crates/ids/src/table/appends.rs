@@ -99,7 +99,8 @@ fn append_at(
         let (number, wanted) = (answer.number, needed + GROWTH_BYTES_MIN.max(needed / 4));
         records.make_room(now, wanted - room, head.settings);
         let is_oldest = |(oldest, at)| number <= oldest || now >= at + NEED_LIFETIME;
-        if records.room.admits_growth(wanted - room, head.settings) {
+        if records.room.admits_growth(records.at(place).tenant.into(), wanted - room, head.settings)
+        {
             room = wanted;
         } else if head.oldest_in_need.is_none_or(is_oldest) {
             // One log can always end, and so give its room back.

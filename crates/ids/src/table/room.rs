@@ -1,11 +1,11 @@
 //! Who may use how much of the table's room.
 //!
-//! | Used | |
-//! |---|---|
-//! | over 4/8 | Answers that are past their minute go. Then a tenant over its share gets `busy` |
-//! | over 6/8 | Every tenant gets `busy` |
-//! | over 7/8 | Logs pause, all but the oldest |
+//! | Used | A tenant over its share | Any other |
+//! |---|---|---|
+//! | New requests get `busy` at | 8/16 | 13/16 |
+//! | Logs pause, all but the oldest, at | 12/16 | 14/16 |
 //!
+//! A share is an equal part of the first half. Above that half, answers that are past their minute go.
 //! The last eighth is for cancels. Every charge is worked out from the records, and none from what a
 //! replica has allocated, so all replicas refuse alike.
 
@@ -66,25 +66,35 @@ impl Room {
         }
     }
 
-    fn fits(&self, bytes: u64, eighths: u64, settings: Settings) -> bool {
-        self.used() + bytes <= settings.room_bytes / 8 * eighths
+    fn fits(&self, bytes: u64, sixteenths: u64, settings: Settings) -> bool {
+        self.used() + bytes <= settings.room_bytes / 16 * sixteenths
     }
 
     /// Whether so many more bytes leave room for answers that are past their minute.
     pub(super) fn is_ample(&self, bytes: u64, settings: Settings) -> bool {
-        self.fits(bytes, 4, settings)
+        self.fits(bytes, 8, settings)
+    }
+
+    fn is_within_share(&self, payer: Payer, bytes: u64, settings: Settings) -> bool {
+        let used = self.of(payer).bytes;
+        // However many tenants there are, one with nothing is within its share.
+        used == 0 || used + bytes <= settings.room_bytes / 2 / self.by_payer.len() as u64
     }
 
     pub(super) fn admits_request(&self, payer: Payer, bytes: u64, settings: Settings) -> bool {
-        let used = self.of(payer).bytes;
-        let tenants = self.by_payer.len() as u64 + u64::from(used == 0);
-        // However many tenants there are, one with nothing is within its share.
-        let is_within_share = used == 0 || used + bytes <= settings.room_bytes / 2 / tenants;
-        self.fits(bytes, if is_within_share { 6 } else { 4 }, settings)
+        self.fits(
+            bytes,
+            if self.is_within_share(payer, bytes, settings) { 13 } else { 8 },
+            settings,
+        )
     }
 
-    pub(super) fn admits_growth(&self, bytes: u64, settings: Settings) -> bool {
-        self.fits(bytes, 7, settings)
+    pub(super) fn admits_growth(&self, payer: Payer, bytes: u64, settings: Settings) -> bool {
+        self.fits(
+            bytes,
+            if self.is_within_share(payer, bytes, settings) { 14 } else { 12 },
+            settings,
+        )
     }
 
     /// Whether an unknown ID may be cancelled.

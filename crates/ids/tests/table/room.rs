@@ -49,7 +49,19 @@ fn a_tenant_that_floods_the_table_leaves_room_for_another_and_all_leave_room_for
     let [flood, other] = [TENANT, OTHER_TENANT].map(|it| fill(&mut log, it, 256));
     assert_eq!(other, flood / 2);
     (3..=255).for_each(|it| _ = fill(&mut log, Tenant([it; 16]), 0));
-    assert!((ROOM / 4 * 3 - 1000..=ROOM / 4 * 3).contains(&log.table.used_bytes()));
+    assert!((ROOM / 16 * 13 - 1000..=ROOM / 16 * 13).contains(&log.table.used_bytes()));
+}
+
+#[test]
+fn a_tenant_whose_logs_have_grown_until_they_paused_leaves_room_for_another() {
+    let (mut log, other) = (small(), Id::new(OTHER_TENANT, "a"));
+    for slot in (0..fill(&mut log, TENANT, 256)).map(Slot) {
+        log.run(3, Write { slot, ..first(other, 0, &[7; 1000]) }.into());
+    }
+    log.check([
+        (0, 1, open(other, BODY), opened(0)),
+        (0, 1, first(other, 0, &[7; 10_000]).into(), WON),
+    ]);
 }
 
 #[test]
@@ -65,7 +77,7 @@ fn a_tenants_tombstones_count_towards_its_share() {
         }
         log.pass(seconds(15));
     }
-    assert!(log.table.status().tombstones > 400);
+    assert!(log.table.status().tombstones > 300);
     assert!(fill(&mut log.clone(), TENANT, 256) == 0 && fill(&mut log, OTHER_TENANT, 256) >= 5);
 }
 
