@@ -178,7 +178,7 @@ impl From<baton_ids::Error> for Error {
             Conflict => Self::OTHER_BODY,
             Expired => Self::EXPIRED,
             Stopping => Self::STOPPING,
-            NoRoom | TooManyCancels => Code::Busy.saying(error.to_string()),
+            NoRoom | TableBusy | TooManyCancels => Code::Busy.saying(error.to_string()),
             TableSilent
             | TableSlow
             | TableRefusesIds

@@ -10,6 +10,9 @@ use super::turns::Lane;
 use super::waits::{Question, Wait, WaitId};
 use crate::MEMORY;
 
+/// Marks the number of a lookup that a slow open has made. The rest is that of its wait.
+const OF_A_SLOW_OPEN: u64 = 1 << 63;
+
 impl ShardClient {
     /// Asks at once if there is room, and otherwise in the tenant's turn.
     pub(super) fn ask(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
@@ -73,7 +76,14 @@ impl ShardClient {
             Question::Cancel(_, cancelled) => {
                 self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
             }
-            Question::Open(_) if self.is_in_reach(now) => wait.check_later(now),
+            Question::Open(key) if self.is_in_reach(now) => {
+                if !std::mem::replace(&mut wait.has_looked_up, true)
+                    && !self.holds[&key].opening.is_new
+                {
+                    self.slow_opens.push([(OF_A_SLOW_OPEN | id.0, key)].into_iter());
+                }
+                wait.check_later(now);
+            }
             Question::Open(_) => return self.give_up(now, wait, Error::TableSilent),
         }
         let error = match wait.question {
@@ -84,6 +94,13 @@ impl ShardClient {
             () if now >= wait.deadline() => self.give_up(now, wait, error),
             () if wait.ask_at.is_some_and(|at| at <= now) => self.ask(now, id, wait),
             () => self.waits.insert(id, wait),
+        }
+    }
+
+    /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
+    pub(super) fn handle_looked_up(&mut self, now: Duration, answers: &[(u64, bool)]) {
+        for (number, _) in answers.iter().filter(|it| it.1 && it.0 >= OF_A_SLOW_OPEN) {
+            self.handle_answer(now, WaitId(number - OF_A_SLOW_OPEN), Outcome::Cancelled);
         }
     }
 

@@ -65,8 +65,9 @@ impl ShardClient {
             None if hold.is_some() && opening.body.is_none() => Ok(()),
             // Its first lease may come within the wait.
             None if !self.is_ready() => Ok(()),
-            None if !self.is_answering(now) || is_surplus() => Err(self.lateness(now)),
-            None => Ok(()),
+            None if self.is_answering(now) && !is_surplus() => Ok(()),
+            None if self.is_in_reach(now) => Err(Error::TableBusy),
+            None => Err(Error::TableSilent),
         }
     }
 
@@ -89,6 +90,8 @@ impl ShardClient {
                 (hold.grant, hold.opening.body, hold.was_admitted) = (Grant::Upload, None, false);
                 self.events.push(Event::Refused { key, error });
             }
+            // That is true of this body only, and an upload may bring another.
+            Err(error @ Error::Expired) => self.events.push(Event::Refused { key, error }),
             Err(error) if error != Error::Cancelled && hold.answer().is_some() => {
                 self.events.push(Event::Refused { key, error });
             }

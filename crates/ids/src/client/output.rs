@@ -100,6 +100,8 @@ pub enum Error {
     #[error("The ID table does not answer. Try again, or send the request without an ID.")]
     TableSilent,
     #[error("The ID table is busy. Try again later.")]
+    TableBusy,
+    #[error("The ID table has not opened this request's ID in time. Try again later.")]
     TableSlow,
     #[error(
         "The ID table is new, and refuses request IDs for its first minute. Send the request \

@@ -43,6 +43,9 @@ const COPY_AFTER: Duration = Duration::from_millis(25);
 /// With no answer for this long, the table counts as silent.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 
+/// Ten syncs of the slowest disk that is waited for. A request with no ID can still be served in time.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+
 /// With this many commands waiting, none is added that can be refused.
 const PENDING_MAX: usize = 8 * WINDOW;
 
@@ -153,6 +156,11 @@ impl<T> Session<T> {
     /// Whether it has long had no outcome.
     pub(super) fn is_silent(&self, now: Duration) -> bool {
         !self.pending.is_empty() && now > self.waits_since + SILENT_AFTER
+    }
+
+    /// Whether it has had no outcome for longer than any commit takes, as when most of the disks hang.
+    pub(super) fn is_stuck(&self, now: Duration) -> bool {
+        !self.pending.is_empty() && now > self.waits_since + STUCK_AFTER
     }
 
     /// Whether another open would only be late, and make others so.

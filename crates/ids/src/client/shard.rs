@@ -46,6 +46,8 @@ pub(super) struct ShardClient {
     pub(super) runs: Runs,
     pub(super) reads: Vec<Read>,
     pub(super) lookups: UnsentLookups,
+    /// Their lookups go to every replica, since any one may be behind.
+    pub(super) slow_opens: UnsentLookups,
     pub(super) barred: Barred,
     pub(super) waits: Waits,
     pub(super) turns: Turns,
@@ -81,6 +83,7 @@ impl ShardClient {
             runs: Runs::new(shard.index),
             reads: Vec::new(),
             lookups: UnsentLookups::default(),
+            slow_opens: UnsentLookups::default(),
             barred: Barred::default(),
             waits: Waits::default(),
             turns: Turns::default(),
@@ -214,6 +217,7 @@ impl ShardClient {
         self.take_turns(now);
         self.keep_lease(now);
         self.flush(now, interval);
+        self.slow_opens.take().for_each(|it| self.links.send_to_all(&Call::LookUp(it)));
     }
 
     /// Returns the command's number, unless it has no lease to send it under.

@@ -78,7 +78,7 @@ impl Client {
         self.shards[0].age_of(now, date)
     }
 
-    /// Whether the gateway reaches a majority of the ID's shard, however slowly that commits. It stays so
+    /// Whether the gateway reaches a majority of the ID's shard, though that commits slowly. It stays so
     /// through an election.
     pub fn is_in_reach(&self, now: Duration, key: RequestKey) -> bool {
         self.shard(key).is_in_reach(now)
@@ -135,7 +135,7 @@ impl ShardClient {
     pub(super) fn is_in_reach(&self, now: Duration) -> bool {
         self.session.as_ref().filter(|_| !self.lease.is_over()).is_some_and(|it| {
             (!it.is_stalled(now) && self.links.hears_of_a_leader(now, it.table))
-                || self.links.reaches_a_majority(now, it.table)
+                || (!it.is_stuck(now) && self.links.reaches_a_majority(now, it.table))
         })
     }
 

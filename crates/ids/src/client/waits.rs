@@ -52,6 +52,8 @@ pub(super) struct Wait {
     pub(super) ask_at: Option<Duration>,
     /// When a cancel is to be passed on, or an open is to see whether the table is in reach.
     pub(super) check_at: Option<Duration>,
+    /// An open that is slow asks the replicas once whether its ID is cancelled.
+    pub(super) has_looked_up: bool,
     /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,
     /// How long the table took to say that it waits for a gateway.
@@ -69,6 +71,7 @@ impl Wait {
             since,
             ask_at: None,
             check_at: Some(since + check_after),
+            has_looked_up: false,
             error: Error::TableSilent,
             answered_after: None,
         }

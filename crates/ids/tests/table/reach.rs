@@ -73,12 +73,12 @@ fn a_slow_table_that_goes_out_of_reach_is_given_up_as_soon() {
 }
 
 #[test]
-fn a_table_that_is_in_reach_and_commits_nothing_is_busy_before_the_first_token_is_due() {
+fn a_table_that_answers_and_commits_nothing_is_given_up_before_the_first_token_is_due() {
     let mut fleet = Fleet::new(3);
     fleet.busy_until = seconds(60);
     fleet.ask("a").unwrap();
-    assert_eq!(fleet.events_after(0, ms(3900)), []);
-    assert_eq!(fleet.events_after(0, ms(100)), revoked(id("a"), Error::TableSlow));
+    assert_eq!(fleet.events_after(0, ms(2900)), []);
+    assert_eq!(fleet.events_after(0, ms(200)), revoked(id("a"), Error::TableSilent));
 }
 
 #[test]
