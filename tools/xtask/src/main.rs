@@ -7,6 +7,7 @@ mod lanes;
 mod layers;
 mod plan;
 mod rdma;
+mod second_fleet;
 mod tally;
 mod upgrade;
 mod vllm;
@@ -24,6 +25,7 @@ usage: cargo xtask TASK
   test              `layers` and `install`, then every test that needs no vLLM and no guest
   test-rdma         test --transport rdma on Soft-RoCE, in guests under QEMU; an argument picks tests
   test-upgrade      roll a loaded fleet to a build with new fields and messages, and back
+  test-second-fleet build the last release from history, and replace a loaded fleet of it with this tree's
   test-kubernetes   apply the manifests to a real API server, from conda-forge, at the `restricted` level
   lanes             run the table of stages on standard input, for .ci/run
   known-issues      the tests of open bugs, which are expected to fail
@@ -74,6 +76,8 @@ fn perform(task: &[&str]) -> Result<ExitCode> {
         ["test-upgrade", "--no-run"] => upgrade::build().map(drop),
         ["wire"] => wire::update(),
         ["install"] => install(),
+        ["test-second-fleet"] => install().and_then(|()| second_fleet::test()),
+        ["test-second-fleet", "--no-run"] => second_fleet::build().map(drop),
         ["lint-python"] => vllm::lint(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
         ["test-wheel"] => vllm::test_released_wheel(),

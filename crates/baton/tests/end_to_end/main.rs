@@ -40,6 +40,7 @@ mod replicas;
 mod restarts;
 mod retire;
 mod retries;
+mod second_fleet;
 mod security;
 mod settings;
 mod shards;

@@ -1,12 +1,10 @@
-//! Upgrades under load: a rolling one, to a build with new fields and new messages, and its rollback;
-//! and the one from the last release, which takes a second fleet.
+//! A rolling upgrade under load, to a build with new fields and new messages, and the rollback.
 
 use std::net::Ipv4Addr;
 use std::process::Command;
+use std::sync::RwLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Mutex, RwLock};
-use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use rand::seq::IndexedRandom;
@@ -14,38 +12,34 @@ use tempfile::TempDir;
 
 use crate::support::stage::wait_until_whole;
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Gateway, Lone, SECRET, complaint, output, own_loopback, wait_until,
+    BATON, Chat, ENDLESS, Etcd, Gateway, Lone, SECRET, output, own_loopback, wait_until,
 };
 
 const ROLES: [&str; 10] =
     ["ids", "ids", "ids", "prefill", "prefill", "decode", "decode", "decode", "gateway", "gateway"];
 
-const CLIENTS: usize = 12;
+pub const CLIENTS: usize = 12;
 
 /// Nodes that each have an address of their own, and are restarted there.
-struct Fleet {
-    etcd: Etcd,
+pub struct Fleet {
+    pub etcd: Etcd,
     hosts: [Ipv4Addr; ROLES.len()],
-    nodes: Vec<Lone>,
+    pub nodes: Vec<Lone>,
     /// None for a release whose replicas have no disk.
     disks: Option<TempDir>,
 }
 
 /// What the clients share with the operator.
 #[derive(Default)]
-struct Traffic {
+pub struct Traffic {
     /// The gateways that a balancer would use.
-    gateways: RwLock<Vec<Gateway>>,
-    /// The balancer sends no request on that brings an ID.
-    holds_ids: AtomicBool,
-    answers: AtomicUsize,
-    /// The IDs whose cancels have had a 200, and when.
-    cancelled: Mutex<Vec<(Chat, Instant)>>,
-    is_over: AtomicBool,
+    pub gateways: RwLock<Vec<Gateway>>,
+    pub answers: AtomicUsize,
+    pub is_over: AtomicBool,
 }
 
 impl Fleet {
-    fn start(program: &str, disks: Option<TempDir>) -> Self {
+    pub fn start(program: &str, disks: Option<TempDir>) -> Self {
         let ([etcd], hosts) = (Etcd::cluster(), ROLES.map(|_| own_loopback()));
         let mut fleet = Self { etcd, hosts, nodes: Vec::new(), disks };
         fleet.nodes = (0..ROLES.len()).map(|index| fleet.start_node(program, index)).collect();
@@ -53,11 +47,11 @@ impl Fleet {
     }
 
     /// Runs `baton ids` with those words.
-    fn order(&self, program: &str, words: &str) {
+    pub fn order(&self, program: &str, words: &str) {
         output(&mut command(program, &format!("ids {words} --ids {}", self.ids())));
     }
 
-    fn ids(&self) -> String {
+    pub fn ids(&self) -> String {
         Vec::from_iter(self.hosts[..3].iter().map(|host| format!("{host}:7000"))).join(",")
     }
 
@@ -81,11 +75,11 @@ impl Fleet {
         Lone::run(&mut command(program, &flags))
     }
 
-    fn wait_until_whole(&self) {
+    pub fn wait_until_whole(&self) {
         wait_until_whole(&Vec::from_iter(&self.nodes));
     }
 
-    fn gateways_but(&self, absent: Option<usize>) -> Vec<Gateway> {
+    pub fn gateways_but(&self, absent: Option<usize>) -> Vec<Gateway> {
         let is_used = |index: &usize| ROLES[*index] == "gateway" && Some(*index) != absent;
         (0..ROLES.len()).filter(is_used).map(|index| self.nodes[index].api()).collect()
     }
@@ -107,15 +101,20 @@ impl Fleet {
     }
 }
 
-fn command(program: &str, arguments: &str) -> Command {
+pub fn command(program: &str, arguments: &str) -> Command {
     let mut command = Command::new(program);
     command.args(arguments.split_whitespace()).env("BATON_SECRET", SECRET);
     command
 }
 
 impl Traffic {
-    fn gateway(&self) -> Gateway {
+    pub fn gateway(&self) -> Gateway {
         *self.gateways.read().unwrap().choose(&mut rand::rng()).unwrap()
+    }
+
+    pub fn wait_for_answers(&self) {
+        let wanted = self.answers.load(Relaxed) + CLIENTS;
+        wait_until("more answers", || self.answers.load(Relaxed) >= wanted);
     }
 
     fn ask(&self) {
@@ -137,57 +136,8 @@ impl Traffic {
     }
 }
 
-/// Clients of a fleet that is being replaced.
-impl Traffic {
-    fn ask_without_ids(&self) {
-        while !self.is_over.load(Relaxed) {
-            let chat = Chat::new(rand::random_range(1..40), 30).without("x-request-id");
-            self.gateway().assert_answers(&chat);
-            self.answers.fetch_add(1, Relaxed);
-        }
-    }
-
-    /// None while the balancer holds requests that bring an ID.
-    fn gateway_for_ids(&self) -> Option<Gateway> {
-        let gateway = self.gateway();
-        let is_held = self.holds_ids.load(Relaxed);
-        thread::sleep(Duration::from_millis(if is_held { 50 } else { 0 }));
-        (!is_held).then_some(gateway)
-    }
-
-    /// A cancel may get 503. After a 200 its stream has ended, and its ID is refused for a minute.
-    fn cancel_and_retry(&self) {
-        while !self.is_over.load(Relaxed) {
-            let (Some(gateway), chat) = (self.gateway_for_ids(), Chat::new(2, ENDLESS)) else {
-                continue;
-            };
-            let stream = gateway.open(&chat);
-            if self.gateway().cancel(&chat) == 200 {
-                chat.assert_cut_short(&stream.answer(), "cancelled");
-                self.cancelled.lock().unwrap().push((chat, Instant::now()));
-            }
-            let is_recent = |(_, at): &(Chat, Instant)| at.elapsed() < Duration::from_secs(59);
-            let oldest = self.cancelled.lock().unwrap().iter().find(|it| is_recent(it)).cloned();
-            if let Some((gateway, (chat, _))) = self.gateway_for_ids().zip(oldest) {
-                assert_eq!(gateway.send(&chat).reply().status, 499, "a cancelled ID was served");
-            }
-        }
-    }
-
-    fn wait_for_answers(&self) {
-        let wanted = self.answers.load(Relaxed) + CLIENTS;
-        wait_until("more answers", || self.answers.load(Relaxed) >= wanted);
-    }
-
-    fn wait_for_cancels(&self) {
-        let count = || self.cancelled.lock().unwrap().len();
-        let wanted = count() + CLIENTS;
-        wait_until("more confirmed cancels", || count() >= wanted);
-    }
-}
-
 /// Stops the clients, also if the operator panics.
-struct Ending<'a>(&'a Traffic);
+pub struct Ending<'a>(pub &'a Traffic);
 
 impl Drop for Ending<'_> {
     fn drop(&mut self) {
@@ -214,61 +164,4 @@ fn no_request_fails_while_a_fleet_is_upgraded_and_rolled_back() {
         assert!(skipped > 0.0, "the old nodes were sent no new message");
         fleet.roll(BATON, order, &traffic);
     });
-}
-
-/// The steps are those of `CHANGELOG.md`.
-#[test]
-#[ignore = "it needs the build that `cargo xtask test-second-fleet` makes"]
-fn a_second_fleet_takes_over_from_the_last_release_with_no_wrong_answer_or_false_cancel() {
-    let last = env::var("LAST_RELEASE").unwrap();
-    let (mut old, traffic) = (Fleet::start(&last, None), Traffic::default());
-    old.order(&last, "confirm --none-lost");
-    old.wait_until_whole();
-    *traffic.gateways.write().unwrap() = old.gateways_but(None);
-    let new = Fleet::start(BATON, TempDir::new().ok());
-    thread::scope(|scope| {
-        let _ending = Ending(&traffic);
-        (0..CLIENTS).for_each(|_| _ = scope.spawn(|| traffic.ask_without_ids()));
-        scope.spawn(|| traffic.cancel_and_retry());
-        traffic.wait_for_cancels();
-        new.order(BATON, "init");
-        new.nodes[8..].iter().for_each(|gateway| _ = gateway.ready_api());
-
-        let lasting = Chat::new(2, 200);
-        let stream = traffic.gateway().open(&lasting);
-        traffic.holds_ids.store(true, Relaxed);
-        *traffic.gateways.write().unwrap() = new.gateways_but(None);
-        old.nodes[8..].iter().for_each(Lone::drain);
-        assert_eq!(traffic.gateway().cancel(&lasting), 503);
-        lasting.assert_answered(&stream.answer());
-        old.nodes[8..].iter_mut().for_each(Lone::wait_for_exit);
-        old.nodes.clear();
-        traffic.wait_for_answers();
-
-        thread::sleep(Duration::from_secs(61));
-        new.order(BATON, "confirm --none-lost");
-        new.wait_until_whole();
-        traffic.holds_ids.store(false, Relaxed);
-        traffic.wait_for_cancels();
-        traffic.wait_for_answers();
-    });
-}
-
-#[test]
-#[ignore = "it needs the build that `cargo xtask test-second-fleet` makes"]
-fn a_second_fleet_refuses_nodes_of_the_last_release_and_both_say_why() {
-    let last = env::var("LAST_RELEASE").unwrap();
-    let new = Fleet::start(BATON, TempDir::new().ok());
-    new.order(BATON, "init");
-    let (ids, etcd, advice) = (new.ids(), new.etcd.flags(), "see CHANGELOG.md for that upgrade");
-    let start = |role| {
-        let flags = format!("{role} --name old --listen {}:7000 {etcd}", own_loopback());
-        Lone::run(command(&last, &flags).env("BATON_IDS", &ids))
-    };
-    let [gateway, decode] = ["gateway", "decode"].map(start);
-    gateway.wait_for_log(advice);
-    new.nodes[8].wait_for_log("the peer speaks wire version 11");
-    [gateway, decode].iter().for_each(|old| assert_eq!(old.status().unwrap()["ready"], false));
-    let said = complaint(&mut command(&last, &format!("ids confirm --ids {ids}")));
-    assert!(said.contains(advice), "{said}");
 }
