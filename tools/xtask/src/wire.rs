@@ -151,7 +151,7 @@ fn read_attributes(attributes: &[Attribute]) -> syn::Result<(u32, Option<String>
             number = attribute.parse_args::<LitInt>()?.base10_parse()?;
         } else if attribute.path().is_ident("cbor") {
             attribute.parse_nested_meta(|option| {
-                if option.path.is_ident("n") {
+                if option.path.is_ident("n") || option.path.is_ident("b") {
                     let digits;
                     parenthesized!(digits in option.input);
                     number = digits.parse::<LitInt>()?.base10_parse()?;

@@ -55,7 +55,7 @@ pub struct Service {
     /// As it was last told.
     now: Duration,
     pub(crate) forecasts: Forecasts,
-    pub(crate) planted: Planted,
+    planted: Planted,
     outputs: Vec<Output>,
 }
 
@@ -99,6 +99,12 @@ impl Service {
     /// earlier release, so they rise only if they are `known_to_all`.
     pub fn set_rules(&mut self, rules: u32, known_to_all: bool) {
         self.settings.rules = if known_to_all { rules } else { rules.min(self.applied_rules) };
+    }
+
+    /// Makes that mistake in every entry that it applies from now on.
+    #[cfg(feature = "sabotage")]
+    pub fn plant(&mut self, mistake: crate::table::RuleMistake) {
+        self.planted = Planted(Some(mistake));
     }
 
     /// Notes how large a table the disks can hold and still compact. Its entries give no more room than that.

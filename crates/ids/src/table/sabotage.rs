@@ -11,18 +11,10 @@ pub enum RuleMistake {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Planted(Option<RuleMistake>);
+pub(crate) struct Planted(pub(crate) Option<RuleMistake>);
 
 impl Planted {
     pub(super) fn is(self, mistake: RuleMistake) -> bool {
         cfg!(feature = "sabotage") && self.0 == Some(mistake)
-    }
-}
-
-#[cfg(feature = "sabotage")]
-impl crate::Service {
-    /// Makes that mistake in every entry that it applies from now on.
-    pub fn plant(&mut self, mistake: RuleMistake) {
-        self.planted = Planted(Some(mistake));
     }
 }
