@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use baton_protocol::RequestKey;
 
-use super::output::Event;
-use super::runs::RunId;
+use super::output::{Event, RunId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Events {

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use baton_protocol::table::{Call, Shard, Summary, Unbilled};
+use baton_protocol::table::{Call, Shard, Slot, Summary, Unbilled};
 use baton_protocol::{BodyDigest, Logprob, RequestKey, TokenId};
-
-use super::runs::RunId;
 
 /// The gateway's own number for a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +12,21 @@ pub struct CancelId(pub u64);
 /// The gateway's own number for a lookup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LookupId(pub u64);
+
+/// One attempt to extend an answer's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RunId {
+    pub(super) shard: u16,
+    pub(super) slot: Slot,
+    /// Counts the runs of its slot.
+    pub(super) number: u32,
+}
+
+impl RunId {
+    pub(super) fn shard(self) -> usize {
+        self.shard.into()
+    }
+}
 
 /// For the shell. Each names a replica by its ordinal.
 #[derive(Clone, Debug, PartialEq, Eq)]

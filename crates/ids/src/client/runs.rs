@@ -9,7 +9,7 @@ use baton_protocol::table::{Append, Appends, Extras, Outcome, Rejection, Slot};
 use baton_protocol::{Finish, Logprob, TokenId};
 
 use super::events::Events;
-use super::output::Event;
+use super::output::{Event, RunId};
 
 const TOKEN_BYTES: usize = size_of::<TokenId>();
 
@@ -24,21 +24,6 @@ const APPEND_BYTES_USUAL: usize = 20;
 
 /// A buffer that has grown past this is not kept.
 const BUFFER_BYTES_KEPT: usize = 256;
-
-/// One attempt to extend an answer's log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RunId {
-    shard: u16,
-    slot: Slot,
-    /// Counts the runs of its slot.
-    number: u32,
-}
-
-impl RunId {
-    pub(super) fn shard(self) -> usize {
-        self.shard.into()
-    }
-}
 
 /// An append that has no outcome yet, and the log's length if it wins.
 #[derive(Clone, Copy, Debug)]
