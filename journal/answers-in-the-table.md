@@ -49,7 +49,7 @@ It leaves out time, so it cannot show that two duplicates do not take an answer 
 | A tombstone | Those 8 bytes, and 4 of the rest of the key and the body | One hash of 8 bytes. A cancel frees its ID, so it must find the tombstone with no body. Cutting 8 bytes into 6 and 2 would give a wrong `expired` to one in 65,536 other bodies |
 | Expiry | Ordered sets, and at most 2,048 records of each kind for an entry | A sweep, with a check at every access. "At least a minute" needs no such check |
 | Time with no leader | Does not count | Counting it took a bound on each entry's age at every follower. A committed cancel now names the hold by its lease's count of commands, and so needs no date |
-| A request that is refused at its first commit | Its close forgets the answer, if no other hold has had it | Keeping its ID for a minute, though its client was told `busy` |
+| A choice that has tokens, of a request that is refused for another choice | Its close forgets the answer, if no other hold has had it | Keeping its ID for a minute, though its client was told `busy` |
 | A dead gateway's bill | The next renewal takes it, and it goes back if that lease ends before acknowledging it | A notice, which can be lost |
 
 ## Out of reach, or only slow
@@ -67,6 +67,8 @@ The congestion window had the same fault: it blamed any late outcome on a queue.
 With commits of 900 ms, a gateway that opens 1,000 IDs a second has none refused.
 
 ## What it left
+
+Of 24 other mistakes that were planted one at a time, the tests of `crates/ids` found 23. The last, appends that do not overtake opens, got a test.
 
 `apply` must never panic, since it would do so at every replay. `fuzz.rs` applies 450,000 steps, among them commands that no gateway sends and entries with a changed byte.
 It then checks that a copy is equal, and that all room comes back.

@@ -9,7 +9,7 @@ use baton_protocol::table::{Leader, Order, Outcome, Reply, Shard, Standing, Tabl
 use crate::fleet::{Fleet, State, revoked};
 use crate::{BODY, LEASE, OTHER_BODY, id, lease, ms, new_with, seconds, with};
 
-const LEADING: Standing =
+pub const LEADING: Standing =
     Standing { table: TableId(1), term: 1, leader: Leader::Me, shard: Shard::ONLY };
 
 #[test]

@@ -170,7 +170,7 @@ fn a_run_that_finds_no_room_hears_so_and_a_later_one_has_it() {
 }
 
 #[test]
-fn a_request_that_is_refused_at_its_first_commit_frees_its_id_at_once() {
+fn a_request_that_is_withdrawn_after_its_first_commit_frees_its_id_at_once() {
     for (is_withdrawn, result) in [(true, Ok(0)), (false, Err(Error::Conflict))] {
         let (mut fleet, a) = (Fleet::new(3), id("a"));
         fleet.serve(0, a);

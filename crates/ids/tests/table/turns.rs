@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_ids::{CancelId, Client, Event, Opening};
-use baton_protocol::table::Id;
+use baton_ids::{CancelId, Client, Event, Opening, Service, Settings};
+use baton_protocol::table::{Batch, Command, Id, Proposal};
 
+use crate::client::LEADING;
 use crate::fleet::Fleet;
-use crate::{BODY, OTHER_TENANT, id, ms, with};
+use crate::log::{cancel, first, open};
+use crate::{BODY, LEASE, OTHER_TENANT, id, lease, ms, with};
 
 /// A gateway asks the table about an ID, under a number that is never used again.
 type Ask = fn(&mut Client, Duration, Id, u64);
@@ -83,6 +85,30 @@ fn one_tenants_flood_of_requests_refuses_none_of_anothers() {
 #[test]
 fn one_tenants_flood_of_cancels_fails_none_of_anothers_requests_or_cancels() {
     assert_eq!([OPEN, CANCEL].map(|it| failures_beside(CANCEL, it, of_another_tenant)), [0, 0]);
+}
+
+#[test]
+fn a_leader_takes_cancels_then_appends_then_opens_and_each_gateways_commands_in_order() {
+    let (mut service, a) = (Service::new(Settings::with_lease(LEASE)), id("a"));
+    service.set_standing(ms(0), Some(LEADING));
+    let append = Command::from(first(a, 0, &[7]));
+    let arrivals = [
+        (1, 0, open(a, BODY)),
+        (2, 0, open(a, BODY)),
+        (3, 0, append.clone()),
+        (2, 1, append),
+        (4, 0, cancel(a)),
+    ];
+    for (gateway, first, command) in arrivals {
+        let (lease, commands) = (lease(gateway), vec![command]);
+        let batch = Batch { lease, acknowledged: 0, first, commands, sent_at: None };
+        service.handle_forwarded(Proposal::Batch(batch));
+    }
+    let taken = service.propose(ms(0)).unwrap().proposals.into_iter().map(|it| match it {
+        Proposal::Batch(batch) => (batch.lease.get(), batch.first),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(taken), [(4, 0), (2, 0), (3, 0), (2, 1), (1, 0)]);
 }
 
 #[test]
