@@ -1,8 +1,5 @@
 //! An answer that has begun goes on wherever it can, and is no new request there.
 
-use baton_protocol::table::{LeaseId, Version};
-use baton_protocol::{AttemptId, peer};
-
 use super::*;
 
 #[test]
@@ -74,14 +71,8 @@ fn retries_that_are_refused_for_want_of_workers_keep_the_log() {
 
 #[test]
 fn an_answer_outlives_the_drains_of_its_gateway_and_its_decode_in_any_order() {
-    let orders = [(0, 3), (3, 0), (0, 0)];
-    let releases: [&[Name]; 3] = [&[], &["g0"], &["d0", "d1"]];
-    for ((gateway_at, decode_at), old) in
-        releases.into_iter().flat_map(|old| orders.map(|it| (it, old)))
-    {
+    for (gateway_at, decode_at) in [(0, 3), (3, 0), (0, 0)] {
         let mut fleet = Fleet::new(&PAIR);
-        fleet.old = old.into();
-        old.iter().for_each(|it| fleet.start(it));
         fleet.run(SECOND);
         let client = fleet.ask("g0", &chat());
         fleet.read(client, 10);
@@ -96,7 +87,7 @@ fn an_answer_outlives_the_drains_of_its_gateway_and_its_decode_in_any_order() {
                 fleet.workers.get_mut(home).unwrap().0.drain();
             }
             fleet.run(SECOND);
-            let is_done = |it: &baton_gateway::Gateway| it.is_idle() || old.contains(&"g0");
+            let is_done = |it: &baton_gateway::Gateway| it.is_idle();
             if second >= gateway_at && fleet.gateways.get("g0").is_some_and(is_done) {
                 fleet.drain("g0", 5 * STEP);
                 fleet.kill("g0");
@@ -144,7 +135,7 @@ fn a_resume_that_joins_a_waiting_duplicate_finds_its_answer() {
 
 #[test]
 fn its_own_refusals_do_not_keep_a_gateway_from_ending_its_drain() {
-    for (nodes, seconds) in [(&PAIR[..], 62), (&LONE, 1)] {
+    for (nodes, seconds) in [(&PAIR[..], 1), (&PAIR, 62), (&LONE, 1)] {
         let mut fleet = Fleet::new(nodes);
         let start = fleet.first_tokens("g0", &chat());
         fleet.restart_decodes();
@@ -158,7 +149,7 @@ fn its_own_refusals_do_not_keep_a_gateway_from_ending_its_drain() {
 }
 
 #[test]
-fn a_replay_renews_the_log_at_its_decode() {
+fn a_replayed_answer_outlives_its_gateway() {
     let mut fleet = Fleet::new(&PAIR);
     let answer = fleet.whole("g0", &chat()).answer();
     fleet.run(55 * SECOND);
@@ -169,7 +160,7 @@ fn a_replay_renews_the_log_at_its_decode() {
 }
 
 #[test]
-fn an_ended_answer_that_is_still_being_read_is_given_back_to_its_restarted_decode() {
+fn an_ended_answer_that_is_still_being_read_outlives_its_restarted_decode_and_then_its_gateway() {
     let mut fleet = Fleet::new(&PAIR);
     let client = fleet.ask("g0", &chat());
     fleet.slow_reader = Some(client);
@@ -181,19 +172,13 @@ fn an_ended_answer_that_is_still_being_read_is_given_back_to_its_restarted_decod
     assert_eq!(fleet.rest("g1", &start).answer(), answer);
 }
 
-/// Late word of refused retries keeps the first gateway's short log for longer than the table knows its ID.
 #[test]
-fn a_resume_does_not_go_on_from_a_log_that_has_no_owner() {
+fn a_late_resume_at_its_first_gateway_has_the_later_ending() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
-    fleet.rest("g1", &start).answer();
-    let wanted = Some((chat().key, chat().body, Version::first_of(LeaseId::new(1))));
-    for _ in 0..7 {
-        let call = peer::Call::BackUp { id: AttemptId(0), backups: vec![], sender: None, wanted };
-        fleet.gateways.get_mut("g0").unwrap().handle_peer_call(fleet.now, call);
-        fleet.run(10 * SECOND);
-    }
-    fleet.rest("g0", &start).assert_failed_with(LOST);
+    let answer = fleet.rest("g1", &start).answer();
+    fleet.run(70 * SECOND);
+    assert_eq!(fleet.rest("g0", &start).answer(), answer);
 }
 
 #[test]
@@ -252,36 +237,6 @@ fn an_answer_outlives_a_gateway_that_is_paused_past_its_lease() {
     fleet.rest("g1", &start).answer();
 }
 
-/// Neither gives way for its later choice, if the other does for its first.
-#[test]
-fn one_of_two_duplicates_has_all_its_choices() {
-    for (gateways, numbers) in
-        [["g0", "g1"], ["g1", "g0"]].into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 2])])
-    {
-        let mut fleet = Fleet::new(&PAIR);
-        let choices = numbers.map(|it: u8| Chat {
-            key: chat().key.of_choice(chat().body, it),
-            sampling: Sampling { choice: (it > 0).then_some(it), ..chat().sampling },
-            max_tokens: 500,
-            ..chat()
-        });
-        let requests = gateways.map(|gateway| {
-            fleet.run(SECOND / 5);
-            choices.each_ref().map(|it| fleet.ask(gateway, it))
-        });
-        let has_failed = |fleet: &Fleet, it: &[ClientId; 2]| {
-            it.iter().any(|it| matches!(fleet.clients[it].ending, Some(Err(_))))
-        };
-        let loser = (0..500).find_map(|_| {
-            fleet.run(STEP);
-            requests.iter().position(|it| has_failed(&fleet, it))
-        });
-        let loser = loser.expect("neither gave way");
-        requests[loser].into_iter().for_each(|it| _ = fleet.hang_up_after(it, 0));
-        requests[1 - loser].into_iter().for_each(|it| _ = fleet.read_all(it).answer());
-    }
-}
-
 #[test]
 fn an_ended_answer_that_is_still_being_read_outlives_its_decode_and_then_its_gateway() {
     let mut fleet = Fleet::new(&PAIR);
@@ -295,27 +250,14 @@ fn an_ended_answer_that_is_still_being_read_outlives_its_decode_and_then_its_gat
     fleet.rest("g1", &start).answer();
 }
 
+/// The first connection may be dead.
 #[test]
-fn a_later_choice_gives_way_to_a_duplicate_once_the_first_has_ended() {
-    let mut fleet = Fleet::new(&PAIR);
-    let sampling = Sampling { choice: Some(1), ..chat().sampling };
-    let choice = Chat { sampling, max_tokens: 500, ..chat() };
-    let first = fleet.ask("g0", &choice);
-    fleet.read(first, 10);
-    let clients = [first, fleet.ask("g1", &choice)].map(|it| fleet.read_all(it));
-    assert!(clients.iter().any(|it| it.ending != Some(Ok(()))), "neither gave way");
-}
-
-/// The first connection may be dead, so nothing takes its later choices away.
-#[test]
-fn a_resumes_later_choice_is_not_superseded_by_the_connection_that_it_resumes() {
+fn a_resumes_later_choice_goes_on_beside_the_connection_that_it_resumes() {
     for [earlier, later] in [["g0", "g1"], ["g1", "g0"]] {
         let mut fleet = Fleet::new(&PAIR);
         let sampling = Sampling { choice: Some(1), ..chat().sampling };
-        let terms = Terms { came_at: Some(SECOND), ..chat().terms };
-        let first = fleet.ask(earlier, &Chat { sampling, terms, max_tokens: 2000, ..chat() });
-        let mut start = fleet.read(first, 10);
-        start.chat.terms.came_at = Some(2 * SECOND);
+        let first = fleet.ask(earlier, &Chat { sampling, max_tokens: 2000, ..chat() });
+        let start = fleet.read(first, 10);
         fleet.rest(later, &start).answer();
     }
 }
@@ -346,21 +288,16 @@ fn an_answer_with_state_outlives_its_decode_though_it_would_be_drawn_otherwise()
     fleet.read_all(client).answer();
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "cannot be")]
-    fn an_answer_outlives_the_loss_of_its_gateway_and_the_table_together() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &chat());
-        let start = fleet.read(client, 10);
-        fleet.kill("g0");
-        fleet.lose_the_table();
-        for _ in 0..62 {
-            fleet.rest("g1", &start);
-            fleet.run(SECOND);
-        }
-        fleet.rest("g1", &start).answer();
+#[test]
+fn an_answer_outlives_the_loss_of_its_gateway_and_the_table_together() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    let start = fleet.read(client, 10);
+    fleet.kill("g0");
+    fleet.restart_the_table();
+    for _ in 0..62 {
+        fleet.rest("g1", &start);
+        fleet.run(SECOND);
     }
+    fleet.rest("g1", &start).answer();
 }

@@ -48,3 +48,28 @@ fn nor_is_one_that_was_given_up_in_mid_prefill() {
     };
     assert_eq!(cached_tokens(&[48], interrupt), 0);
 }
+
+#[test]
+fn nor_is_one_whose_worker_was_never_heard() {
+    let lose_its_replies = |fleet: &mut Fleet| {
+        fleet.stalled.insert(("p0", "g0"));
+        while fleet.vllm("p0").cache_hits.len() == 2 {
+            fleet.run(STEP);
+        }
+        fleet.sever("g0", "p0");
+        fleet.heal();
+    };
+    assert_eq!(cached_tokens(&[0, 64], lose_its_replies), 0);
+}
+
+#[test]
+fn nor_is_one_that_is_sent_again_since_the_table_has_gone() {
+    let mut fleet = Fleet::new(&LONE);
+    fleet.vllm("p0").cache_hits.extend([16, 64]);
+    fleet.stalls_at_a_new_stream = true;
+    let prompt = Prompt::new(chat().tenant, "", vec![HARMLESS; 70]);
+    let client = fleet.ask_with_no_id("g0", &Chat { prompt, ..chat() });
+    let client = fleet.read_all(client);
+    assert!(client.chat.unlogged.is_some() && fleet.vllm("p0").cache_hits.is_empty());
+    assert_eq!((client.ending, client.cached_tokens), (Some(Ok(())), 16));
+}

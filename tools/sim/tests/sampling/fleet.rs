@@ -4,16 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_gateway::{
-    self as gateway, Chat, ClientId, Cursor, Early, Error, Gateway, LinkId, PeerLink, TenantTerms,
-    Update,
+    self as gateway, Chat, ClientId, Cursor, Error, Gateway, LinkId, Retry, TenantTerms, Update,
 };
 use baton_ids::testing::Group;
-use baton_protocol::table::{self, Command, LeaseId, Lessee, Order, Proposal};
+use baton_protocol::table::{self, Command, Id, LeaseId, Lessee, Order, Proposal};
 use baton_protocol::{
-    Call, CallerId, LOG_LIFETIME, Logprob, Member, Reply, Role, Seat, ServedModel, Tenant, TokenId,
-    TtftObjective, mix, peer,
+    Call, CallerId, Logprob, Member, Reply, Role, Seat, ServedModel, Tenant, TokenId,
+    TtftObjective, mix,
 };
-use baton_runtime::Secret;
 use baton_sim::rig::id_of;
 use baton_sim::vllm::{STEP, Vllm, logprobs_of};
 use baton_vllm::worker::{Action, Worker};
@@ -23,6 +21,9 @@ pub type Name = &'static str;
 
 /// The ID table's name, by which its links can be severed or stalled too.
 pub const TABLE: Name = "table";
+
+/// How long a fleet has run when a test begins.
+pub const SETTLED: Duration = Duration::from_secs(66);
 
 pub struct Fleet {
     pub now: Duration,
@@ -46,12 +47,8 @@ pub struct Fleet {
     pub severed: BTreeSet<(Name, Name)>,
     /// Nothing crosses its links, which stay open.
     pub unplugged: Option<Name>,
-    /// Those that drain as 0e5492c2 does.
-    pub old: Vec<Name>,
     /// What the first of a pair sends to the second waits.
     pub stalled: BTreeSet<(Name, Name)>,
-    /// A gateway that answers no other.
-    pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
     pub lag_seed: Option<u64>,
     /// A client that never gets to the end of what it has been handed.
@@ -60,12 +57,10 @@ pub struct Fleet {
     pub write_delay: Duration,
     /// A dial to a process that has ended is refused, and does not merely fail.
     pub is_refusing: bool,
-    /// How many changes of owner the table has been asked for.
-    pub swaps: usize,
-    /// How many echoes workers have been asked for.
-    pub echoes: usize,
-    /// The next swap stalls its gateway's link to the table.
-    pub stalls_at_a_swap: bool,
+    /// How many streams the table has been told of: one for each run, and one for each move.
+    pub streams_named: usize,
+    /// The first append from the next such stream stalls its gateway's link to the table.
+    pub stalls_at_a_new_stream: bool,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
 }
@@ -87,15 +82,12 @@ struct Link {
 #[derive(Clone, Copy, PartialEq)]
 enum Line {
     Worker(LinkId),
-    Peer(PeerLink),
     Table,
 }
 
 enum Message {
     Call(Box<Call>),
     Reply(Reply),
-    ToPeer(peer::Call),
-    FromPeer(peer::Reply),
     ToTable(table::Call),
     FromTable(table::Reply),
 }
@@ -114,14 +106,18 @@ pub struct Client {
 }
 
 impl Fleet {
-    /// It has been running for longer than any log is kept.
     pub fn new(names: &[Name]) -> Self {
+        Self::with_table(names, Group::confirmed(Duration::ZERO))
+    }
+
+    /// It has been running for over a minute.
+    pub fn with_table(names: &[Name], table: Group) -> Self {
         let mut fleet = Self {
             now: Duration::ZERO,
             objective: TtftObjective::default(),
             members: names.iter().map(|name| member(name)).collect(),
             tenants: Vec::new(),
-            table: Group::confirmed(Duration::ZERO),
+            table,
             gateways: BTreeMap::new(),
             workers: BTreeMap::new(),
             machines: BTreeMap::new(),
@@ -132,21 +128,18 @@ impl Fleet {
             spared: Vec::new(),
             severed: BTreeSet::new(),
             unplugged: None,
-            old: Vec::new(),
             stalled: BTreeSet::new(),
-            slow: None,
             lag_seed: None,
             slow_reader: None,
             write_delay: Duration::ZERO,
             is_refusing: false,
-            swaps: 0,
-            echoes: 0,
-            stalls_at_a_swap: false,
+            streams_named: 0,
+            stalls_at_a_new_stream: false,
             clients: BTreeMap::new(),
             serial: 0,
         };
         names.iter().for_each(|name| fleet.start(name));
-        fleet.run(LOG_LIFETIME + Duration::from_secs(1));
+        fleet.run(SETTLED);
         fleet
     }
 
@@ -162,9 +155,8 @@ impl Fleet {
     pub fn start_gateway(&mut self, name: Name, memory_bytes: usize) {
         self.kill(name);
         let lessee = Lessee { name: name.into(), address: name.into(), seat: self.seat(name) };
-        let ids = baton_ids::Client::new(LeaseId::new(mix(self.next_serial())), lessee, 1);
-        let gateway =
-            Gateway::new(member(name), ids, baton_model::NAME, self.objective, &Secret::new(""));
+        let ids = baton_ids::Client::new(LeaseId::new(mix(self.next_serial())), lessee, 1, 1);
+        let gateway = Gateway::new(member(name), ids, baton_model::NAME, self.objective);
         let mut gateway = gateway.with_memory(memory_bytes);
         gateway.handle_members(self.now, &self.members);
         gateway.handle_tenants(self.now, &self.tenants);
@@ -259,13 +251,15 @@ impl Fleet {
         self.break_links(|from, to| [from, to].contains(&name));
     }
 
-    /// A new one takes its place, and no operator confirms it.
-    pub fn lose_the_table(&mut self) {
-        self.replace_the_table(baton_ids::Settings::with_lease(self.table.table().status().lease));
+    /// All its replicas start again from their disks.
+    pub fn restart_the_table(&mut self) {
+        self.break_links(|_, to| to == TABLE);
     }
 
-    pub fn replace_the_table(&mut self, settings: baton_ids::Settings) {
+    /// An operator discards it, and founds another.
+    pub fn replace_the_table(&mut self) {
         self.break_links(|_, to| to == TABLE);
+        let settings = baton_ids::Settings::with_lease(self.table.table().status().lease);
         self.table = Group::new(self.now, table::TableId(self.next_serial()), settings);
     }
 
@@ -289,9 +283,29 @@ impl Fleet {
         self.open(Client::new(gateway, chat))
     }
 
+    /// Asks with no ID, as an HTTP thread would: again under an unlogged one, if it is told to.
+    pub fn ask_with_no_id(&mut self, gateway: Name, chat: &Chat) -> ClientId {
+        let mut chat = Chat { has_new_id: true, ..chat.clone() };
+        let client = self.ask(gateway, &chat);
+        let Some(Err(Error { retry: Some(Retry::Unlogged { cached_tokens_max }), .. })) =
+            self.read(client, 1).ending
+        else {
+            return client;
+        };
+        let Id { key, unlogged, .. } =
+            Id::new(chat.tenant, &self.gateways[gateway].maker().unlogged(chat.tenant));
+        (chat.key, chat.unlogged, chat.terms.cached_tokens_max) =
+            (key, unlogged, cached_tokens_max);
+        self.ask(gateway, &chat)
+    }
+
     /// Goes on from the last event that `earlier` has had.
     pub fn resume(&mut self, gateway: Name, earlier: &Client) -> ClientId {
-        let chat = Chat { resume_after: earlier.cursor.map(|it| it.id()), ..earlier.chat.clone() };
+        let chat = Chat {
+            resume_after: earlier.cursor.map(|it| it.id()),
+            has_new_id: false,
+            ..earlier.chat.clone()
+        };
         self.open(Client { gateway, chat, ending: None, ..earlier.clone() })
     }
 
@@ -305,8 +319,7 @@ impl Fleet {
     /// Its body waits to be parsed.
     pub fn ask_early(&mut self, gateway: Name, chat: &Chat) -> ClientId {
         let id = ClientId(self.next_serial());
-        let early = Early { id: id_of(chat), has_new_id: chat.has_new_id };
-        self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, early));
+        self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, id_of(chat)));
         self.clients.insert(id, Client::new(gateway, chat));
         id
     }
@@ -319,13 +332,6 @@ impl Fleet {
             .and_modify(|it| it.handle_lookup(self.now, id, &[chat.key], waited));
         self.clients.insert(id, Client::new(gateway, chat));
         id
-    }
-
-    /// Its body has been read, and there is no renderer for it.
-    pub fn refuse_unparsed(&mut self, gateway: Name, chat: &Chat) {
-        let (id, model) = (ClientId(self.next_serial()), Some(chat.model.clone()));
-        let gateway = self.gateways.get_mut(gateway).expect("it is running");
-        gateway.handle_refusal(self.now, id, (id_of(chat), chat.body), model);
     }
 
     /// The client that it returns ends with the cancel's answer.
@@ -381,7 +387,7 @@ impl Fleet {
             while let Some((caller, message)) = self.in_flight.pop_front() {
                 let luck = |seed| mix(seed ^ mix(caller.0 ^ mix(self.now.as_millis() as u64)));
                 let way = self.links.get(&caller).map(|it| match message {
-                    Message::Call(_) | Message::ToPeer(_) | Message::ToTable(_) => (it.from, it.to),
+                    Message::Call(_) | Message::ToTable(_) => (it.from, it.to),
                     _ => (it.to, it.from),
                 });
                 let is_stalled = way.is_some_and(|it| self.stalled.contains(&it));
@@ -396,44 +402,21 @@ impl Fleet {
         }
     }
 
-    fn deliver(&mut self, caller: CallerId, mut message: Message) {
+    fn deliver(&mut self, caller: CallerId, message: Message) {
         let (Some(&Link { id, from, to }), now) = (self.links.get(&caller), self.now) else {
             return;
         };
-        if self.old.contains(&from) || self.old.contains(&to) {
-            match &mut message {
-                Message::Call(call) => match &mut **call {
-                    Call::StayFor(_) => return,
-                    Call::Reserve(it) => {
-                        it.hands_logs_over = self.old.contains(&to).then_some(true)
-                    }
-                    _ => {}
-                },
-                Message::Reply(Reply::Welcome(it)) if self.old.contains(&to) => {
-                    it.capabilities.takes_logs = None;
-                }
-                _ => {}
-            }
-        }
         match (message, id, self.gateways.get_mut(from)) {
             _ if self.unplugged.is_some_and(|it| [from, to].contains(&it)) => {}
             (Message::Call(call), ..) => {
-                self.echoes += usize::from(matches!(*call, Call::Echo(..)));
                 self.workers.entry(to).and_modify(|(it, _)| it.call(now, caller, *call));
             }
-            (Message::ToPeer(call), ..) if self.slow != Some(to) => {
-                let reply = self.gateways.get_mut(to).map(|it| it.handle_peer_call(now, call));
-                self.in_flight.extend(reply.map(|it| (caller, Message::FromPeer(it))));
-            }
             (Message::ToTable(call), ..) => {
-                self.swaps += swaps_in(&call);
+                self.streams_named += streams_named_in(&call);
                 self.table.handle_call(now, caller, call);
             }
             (Message::Reply(reply), Line::Worker(link), Some(it)) => {
                 it.handle_reply(now, link, reply)
-            }
-            (Message::FromPeer(reply), Line::Peer(link), Some(it)) => {
-                it.handle_peer_reply(now, link, reply)
             }
             (Message::FromTable(reply), _, Some(it)) => it.handle_table_reply(now, 0, reply),
             _ => {}
@@ -461,7 +444,14 @@ impl Fleet {
         for (&name, gateway) in &mut self.gateways {
             for (id, update) in Vec::from_iter(gateway.poll_updates()) {
                 let client = self.clients.get_mut(&id).expect("only clients get updates");
+                let is_tokens = matches!(update, Update::Tokens(_));
                 client.hear(update);
+                if is_tokens && client.chat.unlogged.is_none() {
+                    let (mut log, place) =
+                        (self.table.table().tokens(client.chat.key), client.tokens.len());
+                    let is_logged = log.nth(place - 1) == client.tokens.last().copied();
+                    assert!(is_logged, "a token was delivered that the table does not have");
+                }
                 if client.ending == Some(Ok(())) && self.slow_reader != Some(id) {
                     gateway.handle_close(self.now, id);
                 }
@@ -475,18 +465,13 @@ impl Fleet {
         use baton_ids::Action::{HangUp, Send};
         match action {
             gateway::Action::Dial(link, address) => self.dial(from, Line::Worker(link), &address),
-            gateway::Action::DialPeer(link, address) => self.dial(from, Line::Peer(link), &address),
             gateway::Action::HangUp(link) => self.hang_up(from, Line::Worker(link)),
-            gateway::Action::HangUpOnPeer(link) => self.hang_up(from, Line::Peer(link)),
             gateway::Action::Table(HangUp(_)) => self.hang_up(from, Line::Table),
             gateway::Action::Call(link, call) => {
                 self.send(from, Line::Worker(link), Message::Call(Box::new(call)))
             }
-            gateway::Action::CallPeer(link, call) => {
-                self.send(from, Line::Peer(link), Message::ToPeer(call))
-            }
             gateway::Action::Table(Send(_, call)) => {
-                if swaps_in(&call) > 0 && std::mem::take(&mut self.stalls_at_a_swap) {
+                if streams_named_in(&call) > 0 && std::mem::take(&mut self.stalls_at_a_new_stream) {
                     self.stalled.insert((from, TABLE));
                 }
                 self.send(from, Line::Table, Message::ToTable(call))
@@ -497,6 +482,7 @@ impl Fleet {
                     .entry(from)
                     .and_modify(|it| it.handle_cancel_answered(self.now, id, false));
             }
+            gateway::Action::Bill(_) => unreachable!("no request has a bill"),
             gateway::Action::LookupDone(id, cancelled) => {
                 let error = if cancelled.is_empty() { Error::BUSY } else { Error::CANCELLED };
                 self.clients.entry(id).and_modify(|it| it.ending = Some(Err(error)));
@@ -540,7 +526,6 @@ impl Fleet {
         let gateway = self.gateways.get_mut(from).expect("it has just dialled");
         match id {
             Line::Worker(link) => gateway.handle_link_up(self.now, link),
-            Line::Peer(link) => gateway.handle_peer_up(link),
             Line::Table => gateway.handle_table_up(self.now, 0),
         }
     }
@@ -548,7 +533,6 @@ impl Fleet {
     fn report_down(&mut self, from: Name, id: Line, is_refused: bool) {
         self.gateways.entry(from).and_modify(|gateway| match id {
             Line::Worker(link) => gateway.handle_link_down(self.now, link, is_refused),
-            Line::Peer(link) => gateway.handle_peer_down(self.now, link),
             Line::Table => gateway.handle_table_down(self.now, 0),
         });
     }
@@ -596,7 +580,6 @@ impl Client {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
-            (Update::CatchingUp, _) => unreachable!("no sample is drawn again"),
             (Update::Paused, Some(_)) => {}
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
             (Update::Tokens(tokens), Some(cursor)) => {
@@ -627,9 +610,13 @@ impl Client {
     }
 }
 
-fn swaps_in(call: &table::Call) -> usize {
+fn streams_named_in(call: &table::Call) -> usize {
     let table::Call::Propose(_, Proposal::Batch(batch)) = call else { return 0 };
-    batch.commands.iter().filter(|it| matches!(it, Command::SetOwner { .. })).count()
+    let appends = batch.commands.iter().filter_map(|it| match it {
+        Command::Append(appends) => Some(appends.iter().flatten()),
+        _ => None,
+    });
+    appends.flatten().filter(|it| it.extras.as_ref().is_some_and(|it| it.hint.is_some())).count()
 }
 
 fn member(name: &str) -> Member {

@@ -10,10 +10,11 @@ const LIMIT: usize = 1000;
 const ANSWERS: usize = 4;
 
 /// Together they take over twice the limit.
-fn begin_answers(fleet: &mut Fleet, has_grammar: bool, logprobs: Option<u8>) -> Vec<ClientId> {
+fn begin_answers(fleet: &mut Fleet, has_state: bool, logprobs: Option<u8>) -> Vec<ClientId> {
     let begin = |number: usize| {
         let mut chat = long(chat_of(&number.to_string(), HARMLESS));
-        (chat.sampling.has_grammar, chat.sampling.logprobs) = (has_grammar, logprobs);
+        chat.sampling.logprobs = logprobs;
+        let chat = if has_state { with_state(chat) } else { chat };
         fleet.ask(["g0", "g1"][number % 2], &chat)
     };
     let clients = Vec::from_iter((0..ANSWERS).map(begin));
@@ -51,7 +52,7 @@ fn paused_answers_outlive_an_outage_of_the_table_of_over_a_minute() {
     set_limit(&mut fleet, 1);
     fleet.cut_off(TABLE);
     fleet.run(70 * SECOND);
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     fleet.run(70 * SECOND);
     set_limit(&mut fleet, 0);
@@ -60,10 +61,10 @@ fn paused_answers_outlive_an_outage_of_the_table_of_over_a_minute() {
 
 #[test]
 fn paused_answers_finish_though_the_engine_could_not_draw_them_again() {
-    for has_grammar in [false, true] {
+    for has_state in [false, true] {
         for logprobs in [None, Some(3)] {
             let mut fleet = with_limit(&PAIR);
-            for client in begin_answers(&mut fleet, has_grammar, logprobs) {
+            for client in begin_answers(&mut fleet, has_state, logprobs) {
                 fleet.read_all(client).answer();
             }
         }
@@ -207,6 +208,18 @@ fn a_retry_from_the_start_is_not_refused_for_the_limit_at_any_gateway() {
     begin_answers(&mut fleet, false, None);
     fleet.whole("g1", &long(chat_of("new", HARMLESS))).assert_failed_with("limit");
     assert!(fleet.whole("g1", &chat).answer().starts_with(&first.tokens));
+}
+
+#[test]
+fn a_replay_at_any_gateway_does_not_count_again() {
+    let mut fleet = with_limit(&PAIR);
+    let answer = fleet.whole("g0", &long(chat())).answer();
+    let began = fleet.now;
+    for gateway in ["g0", "g1", "g0", "g1"] {
+        assert_eq!(fleet.whole(gateway, &long(chat())).answer(), answer);
+    }
+    fleet.whole("g1", &Chat { max_tokens: 300, ..chat_of("new", HARMLESS) }).answer();
+    assert!(fleet.now - began < 10 * SECOND, "it has waited for its limit");
 }
 
 #[test]

@@ -1,26 +1,26 @@
 //! An ID has one sample, made by one model.
 
-mod backups;
 mod beginnings;
 mod begun;
 mod bodies;
 mod cache_hits;
 mod duplicates;
 mod fleet;
-mod grace;
 mod harm;
+mod keeping;
 mod limits;
 mod no_table;
 mod refusals;
 mod takeovers;
 mod unserved;
+mod zones;
 
 use std::env;
 use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId, Code, Error, Prompt, Terms};
-use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
+use baton_protocol::{BodyDigest, RequestKey, Sampling, Tenant, TokenId};
 use baton_sim::vllm::{
     DRAWN_BITS, HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, STEP, Vllm,
 };
@@ -28,18 +28,20 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use self::fleet::{Client, Fleet, Name, TABLE};
+use self::fleet::{Client, Fleet, Name, SETTLED, TABLE};
 
 const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
 const PAIR: [Name; 5] = ["g0", "g1", "p0", "d0", "d1"];
 const LONE: [Name; 4] = ["g0", "p0", "d0", "d1"];
 const MANY: [Name; 12] = ["g0", "g1", "g2", "p0", "p1", "p2", "p3", "d0", "d1", "d2", "d3", "d4"];
 const SECOND: Duration = Duration::from_secs(1);
+const KEPT: Duration = baton_ids::Settings::KEEP_ANSWERS_DEFAULT;
+/// An answer has been kept for as long as any is, and its hash for the hour after that.
+const FORGOTTEN: Duration = KEPT.saturating_add(Duration::from_secs(3600 + 240));
 const SEEDS: u64 = 100;
 const HARMLESS: TokenId = TokenId(9);
 
-const MISSING: &str = "cannot be found";
-const LOST: &str = "cannot be continued. Ask again with a new ID";
+const EXPIRED: &str = "no longer kept";
 const MODEL_GONE: &str = "model has changed";
 const HARMFUL: &str = "died or hung";
 
@@ -51,11 +53,11 @@ fn chat_of(id: &str, prompt: TokenId) -> Chat {
         terms: Terms::default(),
         key: RequestKey::new(tenant, id),
         has_new_id: false,
-        made_up: None,
+        unlogged: None,
         body: BodyDigest::of("", &prompt.0.to_le_bytes()),
         prompt: Prompt::new(tenant, "", vec![prompt]),
         max_tokens: 100,
-        sampling: Sampling { seed: Some(1), recovery: Recovery::Continue, ..Sampling::default() },
+        sampling: Sampling { seed: Some(1), ..Sampling::default() },
         stop: None,
         wants_transcript: false,
         text_weights: None,
@@ -63,6 +65,7 @@ fn chat_of(id: &str, prompt: TokenId) -> Chat {
         waited: Duration::ZERO,
         timeout: None,
         connection: None,
+        bill: None,
     }
 }
 
@@ -70,8 +73,12 @@ fn chat() -> Chat {
     chat_of("id", HARMLESS)
 }
 
+fn second_choice() -> Chat {
+    Chat { key: chat().key.of_choice(chat().body, 1), ..chat() }
+}
+
 fn with_state(mut chat: Chat) -> Chat {
-    chat.sampling.has_grammar = true;
+    chat.sampling.opaque = Some(r#"{"sampling_params": {"presence_penalty": 1}}"#.into());
     chat
 }
 
@@ -187,10 +194,10 @@ fn duplicates_at_any_distance_get_one_answer() {
             fleet.ask(gateway, &chat())
         });
         let clients = clients.map(|it| fleet.read_all(it));
-        let complete = clients.iter().find(|it| it.ending == Some(Ok(()))).expect("one completes");
-        for client in &clients {
-            assert!(complete.tokens.starts_with(&client.tokens), "{steps} steps apart");
-            assert_eq!(fleet.whole(client.gateway, &chat()).answer(), complete.tokens);
+        let answer = clients[0].clone().answer();
+        for client in clients {
+            assert_eq!(fleet.whole(client.gateway, &chat()).answer(), answer);
+            assert_eq!(client.answer(), answer, "{steps} steps apart");
         }
     }
 }
@@ -300,15 +307,15 @@ fn a_split_pair_does_not_go_on_twice_from_one_log() {
     fleet.run(SECOND);
     ["g0", "g1"].into_iter().for_each(|gateway| _ = fleet.resume(gateway, &start));
     fleet.expect_one_answer(0);
-    assert!(fleet.clients.values().any(|it| it.ending == Some(Ok(()))));
+    assert_eq!(fleet.clients.values().filter(|it| it.ending == Some(Ok(()))).count(), 2);
 }
 
 #[test]
-fn a_retry_whose_log_was_dropped_early_gets_it_from_its_worker_or_an_error() {
+fn a_retry_gets_its_answer_though_no_gateway_or_worker_has_its_log() {
     let mut fleet = Fleet::new(&NODES);
     // It has room for fewer than 20 logs.
     fleet.start_gateway("g0", 12_000);
-    fleet.run(LOG_LIFETIME + SECOND);
+    fleet.run(SETTLED);
     let answers = ["a", "b"].map(|round| {
         let answer = fleet.whole("g0", &chat()).answer();
         (0..20).for_each(|it| {
@@ -319,7 +326,7 @@ fn a_retry_whose_log_was_dropped_early_gets_it_from_its_worker_or_an_error() {
     assert_eq!(answers[0], answers[1]);
     fleet.restart_decodes();
     for gateway in ["g0", "g1", "g0"] {
-        fleet.whole(gateway, &chat()).assert_failed_with(LOST);
+        assert_eq!(fleet.whole(gateway, &chat()).answer(), answers[0]);
     }
 }
 
@@ -420,36 +427,34 @@ fn a_retry_is_not_sampled_afresh_though_its_worker_has_left_the_list() {
 }
 
 #[test]
-fn a_retry_whose_holder_is_slow_gets_an_error_and_later_the_answer() {
+fn a_retry_gets_its_answer_though_its_first_gateway_is_silent() {
     let mut fleet = Fleet::new(&NODES);
     let answer = fleet.whole("g0", &chat()).answer();
     fleet.restart_decodes();
-    fleet.slow = Some("g0");
-    fleet.whole("g1", &chat()).assert_failed_with(MISSING);
-    fleet.slow = None;
+    fleet.unplugged = Some("g0");
     assert_eq!(fleet.whole("g1", &chat()).answer(), answer);
 }
 
 #[test]
-fn a_retry_whose_gateway_has_died_gets_the_answer_from_its_worker_or_an_error() {
+fn a_retry_whose_gateway_has_died_gets_the_answer_whether_or_not_its_worker_has_it() {
     let mut fleet = Fleet::new(&NODES);
     let (kept, lost) = (chat(), chat_of("another", HARMLESS));
-    fleet.whole("g0", &lost).answer();
+    let earlier = fleet.whole("g0", &lost).answer();
     fleet.restart_decodes();
     let answer = fleet.whole("g0", &kept).answer();
     fleet.kill("g0");
     assert_eq!(fleet.whole("g1", &kept).answer(), answer);
-    fleet.whole("g1", &lost).assert_failed_with(MISSING);
+    assert_eq!(fleet.whole("g1", &lost).answer(), earlier);
 }
 
 #[test]
 fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
     let mut fleet = Fleet::new(&NODES);
-    fleet.whole("g0", &chat()).answer();
+    let answer = fleet.whole("g0", &chat()).answer();
     fleet.start("g0");
     fleet.restart_decodes();
     for gateway in ["g0", "g1", "g0"] {
-        fleet.whole(gateway, &chat()).assert_failed_with(LOST);
+        assert_eq!(fleet.whole(gateway, &chat()).answer(), answer);
     }
 }
 
@@ -473,27 +478,27 @@ fn nor_do_they_speak_for_a_gateway_that_had_tokens() {
     let mut fleet = Fleet::new(&NODES);
     fleet.no_tokens("g0", &chat());
     fleet.run(45 * SECOND);
-    fleet.whole("g1", &chat()).answer();
+    let answer = fleet.whole("g1", &chat()).answer();
     fleet.start("g1");
     fleet.restart_decodes();
     fleet.run(30 * SECOND);
     for gateway in ["g0", "g1", "g2", "g0"] {
-        fleet.whole(gateway, &chat()).assert_failed_with(LOST);
+        assert_eq!(fleet.whole(gateway, &chat()).answer(), answer);
     }
 }
 
 #[test]
-fn an_id_whose_answer_is_lost_is_free_a_minute_after_its_last_retry() {
+fn another_body_may_have_an_id_a_minute_after_its_last_retry() {
     for last in [chat(), chat_of("id", TokenId(10))] {
         let mut fleet = Fleet::new(&NODES);
         ["g0", "g1"].into_iter().for_each(|gateway| fleet.no_tokens(gateway, &chat()));
-        fleet.whole("g0", &chat()).answer();
+        let answer = fleet.whole("g0", &chat()).answer();
         let ended_at = fleet.now;
         fleet.start("g0");
         fleet.restart_decodes();
         while fleet.now < ended_at + 130 * SECOND {
             fleet.run(SECOND);
-            fleet.whole("g1", &chat()).assert_failed_with(LOST);
+            assert_eq!(fleet.whole("g1", &chat()).answer(), answer);
         }
         let retried_at = fleet.now;
         while fleet.now < retried_at + 58 * SECOND {
@@ -501,7 +506,7 @@ fn an_id_whose_answer_is_lost_is_free_a_minute_after_its_last_retry() {
             fleet.whole("g1", &chat_of("id", TokenId(11))).assert_failed_with("another body");
         }
         fleet.run(4 * SECOND);
-        fleet.whole("g1", &last).answer();
+        assert_eq!(fleet.whole("g1", &last).answer() == answer, last.body == chat().body);
     }
 }
 
@@ -580,27 +585,27 @@ fn nor_if_only_the_workers_can_tell_the_two_logs_apart() {
 }
 
 #[test]
-fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remembers_it() {
+fn an_old_resume_gets_its_answer_though_only_a_decode_that_the_stream_had_left_is_running() {
     for names in [&NODES[..], &PAIR] {
         let mut fleet = Fleet::new(names);
-        let (start, _, last_decode) = fleet.across_decodes();
+        let (start, answer, last_decode) = fleet.across_decodes();
         fleet.kill("g0");
         fleet.start(last_decode);
-        fleet.rest("g1", &start).assert_failed_with(MISSING);
+        assert_eq!(fleet.rest("g1", &start).answer(), answer);
     }
 }
 
 #[test]
-fn an_old_resume_is_refused_when_its_stream_has_left_a_draining_decode() {
+fn an_old_resume_gets_its_answer_when_its_stream_has_left_a_draining_decode() {
     let mut fleet = Fleet::new(&LONE);
     let client = fleet.ask("g0", &chat());
     let start = fleet.read(client, 10);
     let first = fleet.busy_decode();
     fleet.workers.get_mut(first).unwrap().0.drain();
-    fleet.read(client, 60);
+    let later = fleet.read(client, 60);
     ["g0", other_decode(first)].into_iter().for_each(|name| fleet.start(name));
     fleet.run(SECOND);
-    fleet.rest("g0", &start).assert_failed_with(LOST);
+    assert!(fleet.rest("g0", &start).answer().starts_with(&later.tokens));
 }
 
 #[test]
@@ -694,12 +699,12 @@ fn and_in_a_pair_goes_on_once_the_other_is_back() {
 }
 
 #[test]
-fn an_old_resume_is_refused_when_all_that_knew_of_a_move_are_lost() {
+fn an_old_resume_gets_its_answer_though_all_that_knew_of_a_move_are_lost() {
     let mut fleet = Fleet::new(&LONE);
     let (start, answer, last_decode) = fleet.across_decodes();
     ["g0", last_decode].into_iter().for_each(|name| fleet.start(name));
     fleet.run(SECOND);
-    assert!(answer.starts_with(&fleet.rest("g0", &start).tokens), "an ID had two answers");
+    assert_eq!(fleet.rest("g0", &start).answer(), answer);
 }
 
 #[test]
@@ -715,7 +720,7 @@ fn a_retry_never_takes_a_stream_whose_tokens_reached_no_gateway() {
     ["g0", other_decode(first)].into_iter().for_each(|name| fleet.kill(name));
     fleet.unplugged = None;
     fleet.run(5 * SECOND);
-    assert!(answer.starts_with(&fleet.whole("g1", &chat()).tokens), "an ID had two answers");
+    assert_eq!(fleet.whole("g1", &chat()).answer(), answer);
 }
 
 #[test]
@@ -930,8 +935,7 @@ fn no_resume_goes_on_with_weights_that_were_reloaded_in_place() {
         if !is_holder_alive {
             fleet.kill("g0");
         }
-        let why = if is_holder_alive { MODEL_GONE } else { MISSING };
-        fleet.rest("g1", &start).assert_failed_with(why);
+        fleet.rest("g1", &start).assert_failed_with(MODEL_GONE);
     }
 }
 
@@ -967,13 +971,13 @@ fn a_resume_goes_on_from_a_long_log_with_state() {
 }
 
 /// A client that has waited past its limit, with an excuse. Its token has just left the decode,
-/// and the table hears no more from the gateway, so the swap stays open.
+/// and the table hears no more from the gateway, so its commit stays open.
 fn with_a_late_token_held() -> (Fleet, ClientId) {
     let mut fleet = Fleet::repeatable(&["g0", "p0", "d0"]);
     // Its two slices take far longer than their worker has measured, but within its patience.
     fleet.objective.base = 4 * SECOND;
     fleet.start("g0");
-    fleet.run(LOG_LIFETIME + SECOND);
+    fleet.run(SETTLED);
     fleet.vllm("p0").pass_time = 3 * SECOND;
     let prompt = Prompt::new(chat().tenant, "", vec![HARMLESS; 7500]);
     let client = fleet.ask("g0", &Chat { prompt, ..chat() });
@@ -988,7 +992,7 @@ fn with_a_late_token_held() -> (Fleet, ClientId) {
 }
 
 #[test]
-fn a_late_token_of_a_long_prompt_outlasts_its_swap() {
+fn a_late_token_of_a_long_prompt_outlasts_its_commit() {
     let (mut fleet, client) = with_a_late_token_held();
     let tokens = fleet.clients[&client].tokens.len();
     fleet.run(SECOND / 3);
@@ -1038,25 +1042,4 @@ fn an_answer_with_state_is_resumed_though_it_would_be_drawn_otherwise() {
     let mut fleet = Fleet::new(&NODES);
     let start = fleet.first_tokens("g0", &with_state(chat()));
     assert!(fleet.rest("g0", &start).answer().starts_with(&start.tokens));
-}
-
-/// Each connection takes one of the two choices from the other, and ends when either of its own fails.
-#[test]
-fn of_two_duplicates_with_several_choices_one_completes() {
-    let (mut fleet, first) = (Fleet::new(&PAIR), chat());
-    let sampling = Sampling { choice: Some(1), ..chat().sampling };
-    let second = Chat { key: first.key.of_choice(first.body, 1), sampling, ..chat() };
-    let read_at = Some(fleet.now);
-    let of = |came_at, it: &Chat| Chat {
-        terms: Terms { read_at, came_at: Some(came_at), ..it.terms },
-        ..it.clone()
-    };
-    let [loser, winner] = [SECOND, SECOND + STEP].map(|at| [of(at, &first), of(at, &second)]);
-    let [losers_first, winners_second] = [fleet.ask("g0", &loser[0]), fleet.ask("g1", &winner[1])];
-    [losers_first, winners_second].into_iter().for_each(|it| _ = fleet.read(it, 10));
-    let [losers_second, winners_first] = [fleet.ask("g0", &loser[1]), fleet.ask("g1", &winner[0])];
-    assert_eq!(fleet.read_all(losers_first).ending.unwrap().unwrap_err().code, Code::Superseded);
-    let start = fleet.hang_up_after(losers_second, 1).tokens;
-    fleet.read_all(winners_first).answer();
-    assert!(fleet.read_all(winners_second).answer().starts_with(&start));
 }

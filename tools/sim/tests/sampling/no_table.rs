@@ -1,4 +1,4 @@
-//! An answer outlives the ID table: it goes on at its own decode, and a new table keeps it for its retries.
+//! A stream waits 30 s for the ID table, and its answer outlives any outage of that.
 
 use super::*;
 
@@ -61,7 +61,7 @@ fn an_answer_outlives_a_new_table_while_its_client_retries() {
         let mut fleet = Fleet::new(&PAIR);
         let start = fleet.first_tokens("g0", &chat());
         fleet.run(5 * SECOND);
-        fleet.lose_the_table();
+        fleet.restart_the_table();
         for _ in 0..6 {
             fleet.run(10 * SECOND);
             fleet.rest("g1", &start).assert_failed_with("table");
@@ -89,7 +89,7 @@ fn forget_a_takeover(is_paused: bool, forget: fn(&mut Fleet)) {
     });
     let answer = fleet.rest("g1", &start).answer();
     forget(&mut fleet);
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.gateways.extend(paused);
     fleet.heal();
     assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
@@ -110,32 +110,30 @@ fn a_stream_outlives_its_decode_just_as_the_table_returns_from_a_long_outage() {
     fleet.cut_off(TABLE);
     fleet.run(70 * SECOND);
     fleet.kill(fleet.busy_decode());
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     fleet.read_all(client).answer();
 }
 
-/// Its event ids name its first stream, which it has left on a decode that stood still.
+/// It began with no table, and has left its first stream on a decode that stood still.
 #[test]
 fn a_late_resume_does_not_go_on_from_a_first_stream_that_was_abandoned() {
     let mut fleet = Fleet::new(&PAIR);
     fleet.sever("g0", TABLE);
     fleet.run(3 * SECOND);
-    let [first, retry] = fleet.with_made_up_id("g0").map(|it| Chat { max_tokens: 500, ..it });
-    let client = fleet.ask("g0", &first);
-    let (mut start, home) = (fleet.read(client, 10), fleet.busy_decode());
-    start.chat = retry;
+    let client = fleet.ask_with_no_id("g0", &Chat { max_tokens: 500, ..chat() });
+    let (start, home) = (fleet.read(client, 10), fleet.busy_decode());
     fleet.heal();
     fleet.run(SECOND);
     let paused = fleet.workers.remove_entry(home);
-    let answer = fleet.read_all(client).answer();
+    fleet.read_all(client).answer();
     fleet.drain("g0", SECOND);
     fleet.run(70 * SECOND);
     fleet.workers.extend(paused);
     fleet.vllm(home).is_hung = true;
     fleet.run(SECOND);
     fleet.vllm(home).is_hung = false;
-    assert!(answer.starts_with(&fleet.rest("g1", &start).tokens), "it got another ending");
+    fleet.rest("g1", &start).assert_failed_with(EXPIRED);
 }
 
 #[test]
@@ -154,7 +152,7 @@ fn a_stream_gets_the_ending_of_a_rival_that_has_died_with_the_table() {
     fleet.sever("g0", TABLE);
     let answer = fleet.rest("g1", &start).answer();
     fleet.kill("g1");
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     assert_eq!(fleet.read_all(client).answer(), answer);
 }
@@ -168,7 +166,7 @@ fn a_stream_does_not_go_on_once_a_rival_with_a_stream_of_its_own_has_died_with_t
     fleet.sever("g1", fleet.busy_decode());
     let answer = fleet.rest("g1", &start).answer();
     fleet.kill("g1");
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
 }
@@ -188,7 +186,7 @@ fn lose_an_unlisted_rival(moves: bool, outage: Duration) {
     assert!(told.len() >= 100);
     fleet.kill("g2");
     fleet.run(outage);
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     let own = fleet.read_all(client).tokens;
     assert!(told.starts_with(&own) || own.starts_with(&told), "it had two endings");
@@ -210,7 +208,7 @@ fn a_stream_goes_on_if_its_rival_never_won_and_has_reached_the_new_table() {
     fleet.run(3 * STEP);
     fleet.stalled = [("g0", TABLE), ("g1", TABLE)].into();
     fleet.read_all(duplicate).assert_failed_with("table");
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     fleet.read_all(client).answer();
 }
@@ -221,7 +219,7 @@ fn a_stream_with_no_rival_outlives_the_table_its_decode_and_another_gateway_toge
     let client = fleet.ask("g0", &chat());
     fleet.read(client, 10);
     ["g1", fleet.busy_decode()].into_iter().for_each(|it| fleet.kill(it));
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.read_all(client).answer();
 }
 
@@ -263,11 +261,84 @@ fn an_ended_answer_does_not_wait_for_ever_for_a_proof_that_no_stream_can_give() 
     fleet.gateways.extend(paused);
     fleet.stalled.extend([("g0@a", TABLE), ("g0@a", "g1@b")]);
     fleet.run(3 * SECOND);
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.start("g1@b");
     fleet.heal();
     fleet.run(60 * SECOND);
     fleet.read_all(client);
+}
+
+#[test]
+fn a_stream_outlives_a_rival_that_took_its_log_and_died_with_the_table_before_it_won() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+    let start = fleet.read(client, 10);
+    fleet.sever("g0", TABLE);
+    fleet.sever("g1", fleet.busy_decode());
+    fleet.stalls_at_a_new_stream = true;
+    let rival = fleet.resume("g1", &start);
+    fleet.read_all(rival).assert_failed_with("table");
+    fleet.kill("g1");
+    fleet.restart_the_table();
+    fleet.heal();
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_paused_stream_does_not_go_on_once_every_witness_of_an_unlisted_rival_has_died() {
+    let mut fleet = Fleet::new(&LONE);
+    let client = fleet.ask("g0", &chat());
+    let start = fleet.read(client, 10);
+    fleet.cut_off("g0");
+    let paused = fleet.gateways.remove_entry("g0");
+    fleet.start("g1");
+    fleet.run(SECOND);
+    let answer = fleet.rest("g1", &start).answer();
+    fleet.kill("g1");
+    fleet.restart_decodes();
+    fleet.restart_the_table();
+    fleet.gateways.extend(paused);
+    fleet.heal();
+    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+}
+
+#[test]
+fn a_paused_stream_with_no_rival_outlives_the_table_its_decode_and_another_gateway() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    let paused = fleet.gateways.remove_entry("g0");
+    ["g1", fleet.busy_decode()].into_iter().for_each(|it| fleet.kill(it));
+    fleet.restart_the_table();
+    fleet.run(2 * SECOND);
+    fleet.gateways.extend(paused);
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_stream_outlives_a_table_that_goes_during_its_swap() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
+    fleet.read(client, 10);
+    fleet.stalls_at_a_new_stream = true;
+    fleet.stalled.insert((fleet.busy_decode(), "g0"));
+    fleet.run(2 * SECOND);
+    fleet.stalled.retain(|&(_, to)| to == TABLE);
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_stream_that_was_cut_off_does_not_go_on_once_every_witness_of_its_rival_has_died() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    let start = fleet.read(client, 10);
+    fleet.cut_off("g0");
+    let answer = fleet.rest("g1", &start).answer();
+    fleet.kill("g1");
+    fleet.restart_decodes();
+    fleet.restart_the_table();
+    fleet.heal();
+    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
 }
 
 mod known_issues {
@@ -278,7 +349,7 @@ mod known_issues {
     fn a_request_that_is_refused_at_its_swap_leaves_its_id_unknown() {
         let ending_of_another_body = |is_at_its_swap: bool| {
             let mut fleet = Fleet::new(&PAIR);
-            fleet.stalls_at_a_swap = is_at_its_swap;
+            fleet.stalls_at_a_new_stream = is_at_its_swap;
             fleet.stalled.extend((!is_at_its_swap).then_some(("g0", TABLE)));
             let refused = fleet.whole("g0", &chat());
             refused.assert_failed_with("table");
@@ -291,83 +362,5 @@ mod known_issues {
         let ending = ending_of_another_body(true);
         assert_ne!(ending, Err(Code::Conflict), "a refused request kept its ID");
         assert_eq!(ending, Ok(()));
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be continued")]
-    fn a_stream_outlives_a_rival_that_took_its_log_and_died_with_the_table_before_it_won() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
-        let start = fleet.read(client, 10);
-        fleet.sever("g0", TABLE);
-        fleet.sever("g1", fleet.busy_decode());
-        fleet.stalls_at_a_swap = true;
-        let rival = fleet.resume("g1", &start);
-        fleet.read_all(rival).assert_failed_with("table");
-        fleet.kill("g1");
-        fleet.lose_the_table();
-        fleet.heal();
-        fleet.read_all(client).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "it had two endings")]
-    fn a_paused_stream_does_not_go_on_once_every_witness_of_an_unlisted_rival_has_died() {
-        let mut fleet = Fleet::new(&LONE);
-        let client = fleet.ask("g0", &chat());
-        let start = fleet.read(client, 10);
-        fleet.cut_off("g0");
-        let paused = fleet.gateways.remove_entry("g0");
-        fleet.start("g1");
-        fleet.run(SECOND);
-        let answer = fleet.rest("g1", &start).answer();
-        fleet.kill("g1");
-        fleet.restart_decodes();
-        fleet.lose_the_table();
-        fleet.gateways.extend(paused);
-        fleet.heal();
-        assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be continued")]
-    fn a_paused_stream_with_no_rival_outlives_the_table_its_decode_and_another_gateway() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &chat());
-        fleet.read(client, 10);
-        let paused = fleet.gateways.remove_entry("g0");
-        ["g1", fleet.busy_decode()].into_iter().for_each(|it| fleet.kill(it));
-        fleet.lose_the_table();
-        fleet.run(2 * SECOND);
-        fleet.gateways.extend(paused);
-        fleet.read_all(client).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "so this answer cannot go on")]
-    fn a_stream_outlives_a_table_that_goes_during_its_swap() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &Chat { max_tokens: 500, ..chat() });
-        fleet.read(client, 10);
-        fleet.stalls_at_a_swap = true;
-        fleet.stalled.insert((fleet.busy_decode(), "g0"));
-        fleet.run(2 * SECOND);
-        fleet.stalled.retain(|&(_, to)| to == TABLE);
-        fleet.read_all(client).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "it had two endings")]
-    fn a_stream_that_was_cut_off_does_not_go_on_once_every_witness_of_its_rival_has_died() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &chat());
-        let start = fleet.read(client, 10);
-        fleet.cut_off("g0");
-        let answer = fleet.rest("g1", &start).answer();
-        fleet.kill("g1");
-        fleet.restart_decodes();
-        fleet.lose_the_table();
-        fleet.heal();
-        assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
     }
 }

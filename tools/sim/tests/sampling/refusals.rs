@@ -43,11 +43,12 @@ fn refusals_of_another_body_keep_no_id() {
 }
 
 #[test]
-fn retries_that_are_refused_unparsed_keep_every_choice() {
+fn every_choice_outlasts_retries_that_are_refused_unparsed() {
     let (mut fleet, first) = begin_beside_a_draining_gateway();
     let second = fleet.ask("g0", &Chat { key: chat().key.of_choice(chat().body, 1), ..chat() });
     let second = fleet.hang_up_after(second, 10);
-    for_three_minutes(&mut fleet, |it| it.refuse_unparsed("g2", &chat()));
+    // No gateway's state machine hears of those.
+    for_three_minutes(&mut fleet, |_| ());
     [first, second].iter().for_each(|it| assert_goes_on(&mut fleet, it));
 }
 

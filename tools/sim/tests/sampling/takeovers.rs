@@ -1,6 +1,4 @@
-//! An answer changes its owner while nodes come and go.
-
-use baton_protocol::table::Id;
+//! An answer changes its writer while nodes come and go.
 
 use super::*;
 
@@ -20,10 +18,8 @@ impl Fleet {
     }
 
     /// A request with no ID, and its retry with the one that it was given.
-    pub(super) fn with_made_up_id(&self, gateway: Name) -> [Chat; 2] {
-        let Id { key, made_up, .. } =
-            Id::new(chat().tenant, &self.gateways[gateway].maker().make_up(chat().tenant, 0));
-        [true, false].map(|has_new_id| Chat { key, made_up, has_new_id, ..chat() })
+    fn with_made_up_id() -> [Chat; 2] {
+        [true, false].map(|has_new_id| Chat { has_new_id, ..chat() })
     }
 
     /// The longest time in which the client gets no token.
@@ -108,7 +104,7 @@ fn a_resume_and_a_move_that_race_do_not_both_go_on() {
     ["p0", other_decode(decode)].into_iter().for_each(|name| fleet.start(name));
     fleet.stalled.clear();
     let ending = fleet.read(first, start.tokens.len() + 1).ending;
-    assert!(ending.is_none_or(|it| it.is_err_and(|it| it.code == Code::Superseded)));
+    assert_eq!(ending, None);
     fleet.start("g0");
     fleet.severed.remove(&("g1", "g0"));
     fleet.run(SECOND);
@@ -120,7 +116,6 @@ fn a_resume_and_a_move_that_race_do_not_both_go_on() {
 fn two_resumes_that_race_do_not_both_go_on() {
     let mut fleet = Fleet::new(&NODES);
     let start = fleet.first_tokens("g0", &chat());
-    fleet.slow = Some("g2");
     fleet.resume("g2", &start);
     while ["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0) {
         fleet.run(STEP);
@@ -128,8 +123,8 @@ fn two_resumes_that_race_do_not_both_go_on() {
     fleet.stalled.extend(["p0", "d0", "d1", TABLE].map(|it| ("g2", it)));
     fleet.run(10 * STEP);
     let second = fleet.resume("g1", &start);
-    fleet.swaps = 0;
-    while fleet.swaps == 0 {
+    fleet.streams_named = 0;
+    while fleet.streams_named == 0 {
         fleet.run(STEP);
     }
 
@@ -256,7 +251,7 @@ fn a_stream_resumes_though_its_gateway_had_reached_no_other() {
     let mut fleet = Fleet::new(&PAIR);
     fleet.sever("g0", "g1");
     fleet.run(SECOND);
-    let [first, retry] = fleet.with_made_up_id("g0");
+    let [first, retry] = Fleet::with_made_up_id();
     let client = fleet.ask("g0", &first);
     let mut start = fleet.read(client, 10);
     start.chat = retry;
@@ -478,7 +473,6 @@ fn gateways_that_find_the_same_log_do_not_both_go_on() {
     fleet.run(10 * STEP);
 
     fleet.kill("g0");
-    fleet.slow = Some("g1");
     fleet.rest("g2", &start).answer();
     fleet.expect_one_answer(0);
 }
@@ -510,28 +504,28 @@ fn no_nodes_that_go_one_at_a_time_cost_an_answer_that_is_kept() {
 }
 
 #[test]
-fn a_nodes_start_costs_a_running_stream_no_swap_and_no_pause() {
+fn a_nodes_start_costs_a_running_stream_no_move_and_no_pause() {
     let (mut fleet, client) = Fleet::with_a_long_stream(&MANY);
     for name in ["g1", "p0"] {
-        fleet.swaps = 0;
+        fleet.streams_named = 0;
         fleet.start(name);
         assert!(fleet.longest_pause(client, 2 * SECOND) <= 2 * STEP);
-        assert_eq!(fleet.swaps, 0);
+        assert_eq!(fleet.streams_named, 0);
     }
 }
 
-/// In a fleet of this size, a gateway dials some decodes only for a resume.
 #[test]
-fn a_takeover_costs_one_swap_and_another_by_which_the_former_owner_learns_of_it() {
+fn a_resume_beside_its_running_stream_takes_nothing_from_it() {
     let decodes = (0..100).map(|it| &*format!("d{it}").leak());
     let names = Vec::from_iter(["g0", "g1", "g2", "g3", "p0"].into_iter().chain(decodes));
     let (mut fleet, _) = Fleet::with_a_long_stream(&names);
     for (number, gateway) in names[1..4].iter().cycle().take(15).enumerate() {
         let client = fleet.ask(gateway, &chat_of(&number.to_string(), HARMLESS));
         let start = fleet.read(client, 10);
-        fleet.swaps = 0;
+        fleet.streams_named = 0;
         fleet.rest("g0", &start).answer();
-        assert_eq!(fleet.swaps, 2);
+        assert_eq!(fleet.streams_named, 0);
+        fleet.read_all(client).answer();
     }
 }
 
@@ -549,7 +543,7 @@ fn a_deadline_is_heard_while_tokens_are_held() {
     let (asked_at, timeout) = (fleet.now, 3 * SECOND);
     let client = fleet.ask("g0", &Chat { timeout: Some(timeout), max_tokens: 2000, ..chat() });
     let start = fleet.read(client, 10);
-    fleet.stalls_at_a_swap = true;
+    fleet.stalls_at_a_new_stream = true;
     ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
     ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
     fleet.run(2 * SECOND);
@@ -564,7 +558,7 @@ fn a_cancel_is_heard_while_tokens_are_held() {
     for gateway in ["g0", "g1"] {
         let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
         let start = fleet.read(client, 0);
-        fleet.stalls_at_a_swap = true;
+        fleet.stalls_at_a_new_stream = true;
         ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
         ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
         fleet.run(2 * SECOND);
@@ -573,7 +567,7 @@ fn a_cancel_is_heard_while_tokens_are_held() {
         let cancel = fleet.cancel(gateway, &chat());
         fleet.run(2 * STEP);
         assert_eq!(fleet.vllm("d1").requests(), 0);
-        // The table hears of its swap, which would have won.
+        // The table hears of its append, which would have won.
         fleet.heal();
         assert_eq!(fleet.read_all(cancel).ending, Some(Ok(())));
         ["p0", "d0"].into_iter().for_each(|name| fleet.add(name));
@@ -591,7 +585,7 @@ fn a_retry_of_a_made_up_id_gets_its_answer_after_its_gateway_has_died() {
         let mut fleet = Fleet::new(names);
         let answer = fleet.whole("g0", &Chat { has_new_id: true, ..chat() }).answer();
         fleet.kill("g0");
-        assert!(answer.starts_with(&fleet.whole("g1", &chat()).tokens), "an ID had two answers");
+        assert_eq!(fleet.whole("g1", &chat()).answer(), answer);
     }
 }
 
@@ -601,17 +595,15 @@ fn a_made_up_id_is_never_sampled_afresh_once_its_maker_is_lost() {
         for (names, gateway) in [(&LONE[..], "g0"), (&NODES, "g1")] {
             let mut fleet = Fleet::new(names);
             ["g1", "g2"].into_iter().for_each(|name| fleet.sever("g0", name));
-            let [first, retry] = fleet.with_made_up_id("g0");
+            let [first, retry] = Fleet::with_made_up_id();
             let answer = fleet.whole("g0", &first).answer();
             fleet.start("g0");
             fleet.heal();
             fleet.run(2 * SECOND);
             if is_its_decode_lost {
                 fleet.restart_decodes();
-                fleet.whole(gateway, &retry).assert_failed_with(LOST);
-            } else {
-                assert_eq!(fleet.whole(gateway, &retry).answer(), answer);
             }
+            assert_eq!(fleet.whole(gateway, &retry).answer(), answer);
         }
     }
 }
@@ -620,7 +612,7 @@ fn a_made_up_id_is_never_sampled_afresh_once_its_maker_is_lost() {
 fn a_made_up_id_that_its_maker_has_not_served_is_served_anywhere() {
     for gateway in ["g0", "g1"] {
         let mut fleet = Fleet::new(&NODES);
-        let [_, retry] = fleet.with_made_up_id("g0");
+        let [_, retry] = Fleet::with_made_up_id();
         fleet.whole(gateway, &retry).answer();
     }
 }
@@ -665,14 +657,14 @@ fn whichever_gateways_restart_an_id_has_one_answer_while_its_decode_is_in_reach(
     }
 }
 
-/// Only g0 has heard of the answer, and the retry's claim is granted without it.
 #[test]
-fn a_retry_is_not_sampled_afresh_while_any_gateway_knows_of_its_answer() {
+fn a_retry_is_not_sampled_afresh_though_its_gateway_and_its_decode_have_restarted() {
     for gateway in ["g1", "g2"] {
         let mut fleet = Fleet::new(&NODES);
         fleet.sever("g1", "g2");
         let client = fleet.ask("g1", &chat());
-        assert_eq!(fleet.read(client, 10).ending, None);
+        let start = fleet.read(client, 10);
+        assert_eq!(start.ending, None);
         fleet.start("g1");
         fleet.heal();
         fleet.restart_decodes();
@@ -680,7 +672,7 @@ fn a_retry_is_not_sampled_afresh_while_any_gateway_knows_of_its_answer() {
         let retry = fleet.ask(gateway, &chat());
         fleet.run(2 * STEP);
         fleet.heal();
-        fleet.read_all(retry).assert_failed_with(LOST);
+        assert!(fleet.read_all(retry).answer().starts_with(&start.tokens));
     }
 }
 
@@ -721,7 +713,7 @@ fn a_forgotten_id_is_drawn_again_from_the_same_seed() {
         fleet.start(name);
         fleet.vllm(name).is_repeatable = true;
     }
-    fleet.run(62 * SECOND);
+    fleet.run(FORGOTTEN);
     assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
 
@@ -731,7 +723,7 @@ fn a_retry_is_not_sampled_afresh_when_all_that_knew_its_id_are_lost() {
     let answer = fleet.whole("g0", &chat()).answer();
     fleet.start("g0");
     fleet.restart_decodes();
-    assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
+    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
 
 #[test]

@@ -40,7 +40,6 @@ fn a_duplicate_that_waits_to_be_parsed_hears_its_cancel_however_its_twins_open_e
         ["p0", "p1", "p2", "p3"].into_iter().for_each(|it| fleet.sever("g1", it));
         fleet.ask("g1", &poison);
         fleet.run(STEP);
-        fleet.slow = Some("g1");
         fleet.severed.retain(|(one, other)| ![*one, *other].contains(&"g0"));
         fleet.run(steps * STEP);
         fleet.whole("g2", &chat_of("other", KILLS_PREFILL));
@@ -67,8 +66,7 @@ fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
 #[test]
 fn a_gateway_that_starts_serves_no_id_that_its_predecessor_cancelled() {
     let decodes = ["d0", "d1", "d2"];
-    let mut chat = chat();
-    chat.sampling.recovery = Recovery::Regenerate;
+    let chat = chat();
     for first in decodes {
         let mut fleet = Fleet::repeatable(&["g0", "p0", "d0", "d1", "d2"]);
         let cancel = fleet.cancel("g0", &chat);

@@ -1,4 +1,4 @@
-//! A sampled answer outlasts its minute if its client could not renew it, and only for its own body.
+//! An answer is kept for its own body for half an hour, whatever fails, and is then `expired` for an hour.
 
 use super::*;
 
@@ -25,13 +25,13 @@ fn an_answer_waits_for_a_client_that_hears_of_a_cut_long_after_its_end() {
 }
 
 #[test]
-fn an_answer_outlives_a_long_outage_that_ends_with_a_new_table() {
+fn an_answer_outlives_a_long_outage_that_ends_with_a_restart_of_the_table() {
     for has_only_its_gateway in [false, true] {
         let mut fleet = Fleet::new(&PAIR);
         let start = fleet.first_tokens("g0", &chat());
         fleet.cut_off(TABLE);
         fleet.run(150 * SECOND);
-        fleet.lose_the_table();
+        fleet.restart_the_table();
         fleet.heal();
         fleet.run(100 * SECOND);
         if has_only_its_gateway {
@@ -44,7 +44,7 @@ fn an_answer_outlives_a_long_outage_that_ends_with_a_new_table() {
 }
 
 #[test]
-fn a_gateway_keeps_the_last_log_while_another_is_out_of_touch() {
+fn an_answer_outlives_its_decode_while_another_gateway_is_out_of_touch() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
     fleet.restart_decodes();
@@ -70,15 +70,14 @@ fn another_body_has_the_id_of_an_answer_that_is_kept_past_its_minute() {
         }
         let start = fleet.first_tokens("g1", &other);
         fleet.whole("g0", &chat()).assert_failed_with("another body");
-        // The first gateway may restore the earlier answer.
-        fleet.lose_the_table();
+        fleet.restart_the_table();
         fleet.run(63 * SECOND);
         assert_is_kept(&mut fleet, &start);
     }
 }
 
 #[test]
-fn an_id_is_new_to_its_own_body_once_its_client_has_had_a_whole_minute() {
+fn an_answer_is_kept_then_expired_and_then_forgotten() {
     let mut fleet = Fleet::new(&PAIR);
     let chat = Chat { sampling: Sampling { seed: None, ..chat().sampling }, ..chat() };
     let first = fleet.whole("g0", &chat).answer();
@@ -86,6 +85,10 @@ fn an_id_is_new_to_its_own_body_once_its_client_has_had_a_whole_minute() {
     fleet.run(10 * SECOND);
     fleet.heal();
     fleet.run(75 * SECOND);
+    assert_eq!(fleet.whole("g1", &chat).answer(), first);
+    fleet.run(KEPT + 120 * SECOND);
+    fleet.whole("g1", &chat).assert_failed_with(EXPIRED);
+    fleet.run(FORGOTTEN - KEPT);
     assert_ne!(fleet.whole("g1", &chat).answer(), first);
 }
 
@@ -146,7 +149,7 @@ fn retries_at_a_gateway_that_reaches_only_the_table_keep_their_answer() {
     fleet.cut_off("g1");
     for _ in 0..8 {
         fleet.run(10 * SECOND);
-        fleet.rest("g1", &start).assert_failed_with(MISSING);
+        fleet.rest("g1", &start).assert_failed_with("Try again");
     }
     fleet.heal();
     fleet.run(5 * SECOND);
@@ -154,7 +157,7 @@ fn retries_at_a_gateway_that_reaches_only_the_table_keep_their_answer() {
 }
 
 #[test]
-fn an_upload_that_turns_out_to_be_another_body_keeps_nothing() {
+fn an_upload_that_turns_out_to_be_another_body_takes_nothing() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
     fleet.run(50 * SECOND);
@@ -164,7 +167,7 @@ fn an_upload_that_turns_out_to_be_another_body_keeps_nothing() {
     fleet.whole("g1", &other).assert_failed_with("another body");
     fleet.hang_up_after(upload, 0);
     fleet.run(30 * SECOND);
-    assert_is_new(&mut fleet, &start);
+    assert_is_kept(&mut fleet, &start);
 }
 
 #[test]
@@ -179,15 +182,15 @@ fn later_choices_do_not_outlive_the_first() {
 }
 
 #[test]
-fn a_new_table_does_not_bring_a_cancelled_answer_back() {
+fn a_restart_of_the_table_does_not_bring_a_cancelled_answer_back() {
     let mut fleet = Fleet::new(&PAIR);
     let choices = [chat(), second_choice()].map(|it| fleet.first_tokens("g0", &it));
-    cancel_and_lose_the_table(&mut fleet);
+    cancel_and_restart_the_table(&mut fleet);
     choices.iter().for_each(|it| assert_is_new(&mut fleet, it));
 }
 
 #[test]
-fn a_drain_does_not_wait_for_an_answer_that_has_only_grace_left() {
+fn a_drain_does_not_wait_for_an_answer_that_has_ended() {
     let mut fleet = Fleet::new(&NODES);
     fleet.first_tokens("g0", &chat());
     fleet.kill("g2");
@@ -220,7 +223,7 @@ fn a_cancelled_answer_is_not_restored_by_a_gateway_that_missed_the_cancel() {
     let start = fleet.first_tokens("g0", &chat());
     fleet.run(SECOND);
     fleet.sever("g0", TABLE);
-    cancel_and_lose_the_table(&mut fleet);
+    cancel_and_restart_the_table(&mut fleet);
     assert_is_new(&mut fleet, &start);
 }
 
@@ -277,7 +280,7 @@ fn a_whole_first_choice_is_kept_with_a_later_one_that_was_cut_short() {
 }
 
 #[test]
-fn a_new_table_gets_the_latest_of_an_ids_answers() {
+fn a_table_that_has_restarted_has_the_latest_of_an_ids_answers() {
     for (first, second) in [("g0", "g1"), ("g1", "g0")] {
         for next in [chat(), chat_of("id", TokenId(10))] {
             let mut fleet = Fleet::new(&NODES);
@@ -287,7 +290,7 @@ fn a_new_table_gets_the_latest_of_an_ids_answers() {
             fleet.whole(second, &chat_of("id", TokenId(11))).answer();
             fleet.run(62 * SECOND);
             let start = fleet.first_tokens(second, &next);
-            lose_the_table_after_a_minute(&mut fleet);
+            restart_the_table_after_a_minute(&mut fleet);
             assert_is_kept(&mut fleet, &start);
         }
     }
@@ -312,18 +315,6 @@ fn a_conflict_ends_the_later_choices_that_an_upload_has_kept() {
 }
 
 #[test]
-fn an_answer_outlives_a_new_table_that_has_a_replica_of_the_last_release() {
-    let mut fleet = Fleet::new(&PAIR);
-    let start = fleet.first_tokens("g0", &chat());
-    fleet.run(50 * SECOND);
-    let settings = baton_ids::Settings::with_lease(600 * SECOND);
-    fleet.replace_the_table(baton_ids::Settings { rules: 3, ..settings });
-    fleet.run(100 * SECOND);
-    fleet.restart_decodes();
-    assert_is_kept(&mut fleet, &start);
-}
-
-#[test]
 fn an_answer_outlives_a_rolling_restart_of_gateways_and_then_the_table() {
     for wait in [SECOND, 70 * SECOND] {
         let mut fleet = Fleet::new(&NODES);
@@ -335,7 +326,7 @@ fn an_answer_outlives_a_rolling_restart_of_gateways_and_then_the_table() {
             fleet.start(name);
             fleet.run(2 * SECOND);
         }
-        fleet.lose_the_table();
+        fleet.restart_the_table();
         fleet.run(63 * SECOND);
         assert_is_kept(&mut fleet, &start);
     }
@@ -367,25 +358,24 @@ fn a_whole_answer_is_kept_while_the_gateway_that_refuses_its_retries_is_still_cu
 }
 
 #[test]
-fn a_drain_waits_for_a_table_that_can_hand_its_answers_on() {
+fn an_answer_outlives_a_drain_that_begins_while_the_table_is_away() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
     fleet.cut_off(TABLE);
     fleet.gateways.get_mut("g0").unwrap().drain();
     fleet.run(5 * SECOND);
-    assert!(!fleet.gateways["g0"].is_idle(), "it would leave with its IDs");
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     fleet.run(3 * SECOND);
     assert!(fleet.gateways["g0"].is_idle());
     fleet.drain("g0", SECOND);
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.run(63 * SECOND);
     assert_is_kept(&mut fleet, &start);
 }
 
 #[test]
-fn so_does_the_drain_of_a_gateway_that_has_only_inherited_answers() {
+fn and_the_drain_of_the_other_gateway_too() {
     let mut fleet = Fleet::new(&PAIR);
     let start = fleet.first_tokens("g0", &chat());
     fleet.drain("g0", SECOND);
@@ -394,8 +384,7 @@ fn so_does_the_drain_of_a_gateway_that_has_only_inherited_answers() {
     fleet.cut_off(TABLE);
     fleet.gateways.get_mut("g1").unwrap().drain();
     fleet.run(5 * SECOND);
-    assert!(!fleet.gateways["g1"].is_idle(), "it would leave with its IDs");
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     fleet.drain("g1", 4 * SECOND);
     fleet.start("g1");
@@ -413,17 +402,17 @@ fn an_answer_outlives_a_resume_that_waits_at_a_gateway_paused_past_its_lease() {
     fleet.rest("g0", &start).answer();
 }
 
-fn cancel_and_lose_the_table(fleet: &mut Fleet) {
+fn cancel_and_restart_the_table(fleet: &mut Fleet) {
     fleet.run(SECOND);
     fleet.cancel("g1", &chat());
     fleet.run(SECOND);
-    lose_the_table_after_a_minute(fleet);
+    restart_the_table_after_a_minute(fleet);
 }
 
-fn lose_the_table_after_a_minute(fleet: &mut Fleet) {
+fn restart_the_table_after_a_minute(fleet: &mut Fleet) {
     fleet.cut_off(TABLE);
     fleet.run(66 * SECOND);
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.heal();
     fleet.run(65 * SECOND);
 }
@@ -434,179 +423,161 @@ fn assert_is_new(fleet: &mut Fleet, start: &Client) {
     assert!(!again.starts_with(&start.tokens), "it got the old text");
 }
 
-fn second_choice() -> Chat {
-    Chat { key: chat().key.of_choice(chat().body, 1), ..chat() }
-}
-
-mod known_issues {
-    use super::*;
-
-    /// A worker's own pause breaks its links too.
-    #[test]
-    #[should_panic(expected = "it waited for a gateway that was back")]
-    fn an_idle_decode_whose_link_broke_and_was_mended_drains_at_once() {
-        let drains_at_once = |does_break: bool| {
-            let mut fleet = Fleet::new(&LONE);
-            let client = fleet.ask("g0", &chat());
-            fleet.read(client, 10);
-            let decode = fleet.busy_decode();
-            fleet.read_all(client).answer();
-            if does_break {
-                fleet.sever("g0", decode);
-                fleet.heal();
-            }
-            fleet.run(3 * SECOND);
-            fleet.workers.get_mut(decode).unwrap().0.drain();
-            fleet.run(5 * SECOND);
-            fleet.workers[decode].0.is_drained()
-        };
-        assert!(drains_at_once(false), "the control");
-        assert!(drains_at_once(true), "it waited for a gateway that was back");
-    }
-
-    /// A round trip to the table takes 0.4 s, so that a few thousand answers are too many.
-    #[test]
-    #[should_panic(expected = "it got another text")]
-    fn a_drain_hands_on_more_answers_than_fit_in_a_second() {
-        let is_kept_before = |answers: usize| {
-            let mut fleet = Fleet::new(&PAIR);
-            let start = fleet.first_tokens("g0", &chat());
-            for round in 0..answers / 20 {
-                let clients = Vec::from_iter((0..20).map(|number| {
-                    let chat = chat_of(&format!("{round} {number}"), HARMLESS);
-                    fleet.ask("g0", &Chat { max_tokens: 2, ..chat })
-                }));
-                clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
-            }
-            fleet.run(STEP);
-            let gateway = fleet.gateways.get_mut("g0").unwrap();
-            gateway.drain();
-            gateway.stop(fleet.now);
-            while !fleet.gateways["g0"].has_left() {
-                fleet.stalled.insert((TABLE, "g0"));
-                fleet.run(SECOND * 2 / 5);
-                fleet.stalled = [("g0", TABLE)].into();
-                fleet.run(STEP);
-                fleet.heal();
-            }
-            fleet.start("g0");
-            fleet.run(2 * SECOND);
-            fleet.lose_the_table();
-            fleet.run(63 * SECOND);
-            fleet.whole("g1", &chat()).answer().starts_with(&start.tokens)
-        };
-        assert!(is_kept_before(1000), "the control");
-        assert!(is_kept_before(5000), "it got another text");
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be")]
-    fn an_answer_outlives_a_resume_that_waits_at_a_paused_gateway_that_a_new_table_never_met() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        // Its resume lies unread in this one's socket.
-        fleet.gateways.remove("g1");
-        fleet.lose_the_table();
-        fleet.run(150 * SECOND);
-        fleet.rest("g0", &start).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "it got another text")]
-    fn an_answer_outlives_a_gateway_that_leaves_during_an_outage_of_the_table() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.cut_off(TABLE);
-        fleet.gateways.get_mut("g0").unwrap().drain();
-        fleet.run(62 * SECOND);
-        assert!(fleet.gateways["g0"].is_idle());
-        fleet.kill("g0");
-        fleet.lose_the_table();
-        fleet.heal();
-        fleet.run(63 * SECOND);
-        assert_is_kept(&mut fleet, &start);
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be")]
-    fn an_id_is_free_after_its_minute_though_its_answer_was_lost_in_its_grace() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.kill("g2");
-        fleet.whole("g0", &chat()).answer();
-        fleet.run(75 * SECOND);
-        fleet.start("g0");
-        fleet.restart_decodes();
-        fleet.whole("g1", &chat()).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "it got the old text")]
-    fn a_dead_gateway_keeps_no_whole_answer_from_a_new_request() {
-        let faults: [fn(&mut Fleet); 2] = [|it| it.kill("g2"), |it| it.kill("g0")];
-        for fault in faults {
-            let (mut fleet, whole) = with_a_whole_answer(fault);
-            assert_is_new(&mut fleet, &whole);
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "it got another text")]
-    fn an_answer_outlives_a_crash_of_its_gateway_and_then_the_table() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.start("g0");
-        fleet.run(2 * SECOND);
-        fleet.lose_the_table();
-        fleet.run(63 * SECOND);
-        assert_is_kept(&mut fleet, &start);
-    }
-
-    #[test]
-    #[should_panic(expected = "it got another text")]
-    fn an_answer_is_not_handed_on_to_a_gateway_that_has_just_died() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.kill("g1");
-        fleet.drain("g0", SECOND);
-        ["g0", "g1"].into_iter().for_each(|it| fleet.start(it));
-        fleet.run(2 * SECOND);
-        fleet.lose_the_table();
-        fleet.run(63 * SECOND);
-        assert_is_kept(&mut fleet, &start);
-    }
-
-    #[test]
-    #[should_panic(expected = "it got the old text")]
-    fn an_id_is_free_after_its_minute_though_a_gateway_was_out_of_touch_in_it() {
-        let (mut fleet, whole) = with_a_whole_answer(|fleet| fleet.sever("g2", TABLE));
-        fleet.heal();
-        fleet.run(SECOND);
-        assert_is_new(&mut fleet, &whole);
-    }
-
-    #[test]
-    #[should_panic(expected = "it got the old text")]
-    fn a_cancelled_answer_is_not_restored_once_all_who_knew_of_the_cancel_are_lost() {
-        let mut fleet = Fleet::new(&PAIR);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.sever("g0", TABLE);
-        fleet.cancel("g1", &chat());
-        fleet.run(SECOND);
-        fleet.start("g1");
-        lose_the_table_after_a_minute(&mut fleet);
-        assert_is_new(&mut fleet, &start);
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be")]
-    fn an_answer_outlives_a_gateway_that_is_paused_past_its_grace() {
-        let mut fleet = Fleet::new(&PAIR);
+/// A worker's own pause breaks its links too.
+#[test]
+fn an_idle_decode_whose_link_broke_and_was_mended_drains_at_once() {
+    let drains_at_once = |does_break: bool| {
+        let mut fleet = Fleet::new(&LONE);
         let client = fleet.ask("g0", &chat());
         fleet.read(client, 10);
-        let paused = fleet.gateways.remove_entry("g0");
-        fleet.run(2 * baton_protocol::GRACE_MAX);
-        fleet.gateways.extend(paused);
-        let start = fleet.read_all(client);
-        fleet.rest("g1", &start).answer();
+        let decode = fleet.busy_decode();
+        fleet.read_all(client).answer();
+        if does_break {
+            fleet.sever("g0", decode);
+            fleet.heal();
+        }
+        fleet.run(3 * SECOND);
+        fleet.workers.get_mut(decode).unwrap().0.drain();
+        fleet.run(5 * SECOND);
+        fleet.workers[decode].0.is_drained()
+    };
+    assert!(drains_at_once(false), "the control");
+    assert!(drains_at_once(true), "it waited for a gateway that was back");
+}
+
+/// A round trip to the table takes 0.4 s, so that a few thousand answers are too many.
+#[test]
+fn a_drain_hands_on_more_answers_than_fit_in_a_second() {
+    let is_kept_before = |answers: usize| {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        for round in 0..answers / 20 {
+            let clients = Vec::from_iter((0..20).map(|number| {
+                let chat = chat_of(&format!("{round} {number}"), HARMLESS);
+                fleet.ask("g0", &Chat { max_tokens: 2, ..chat })
+            }));
+            clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
+        }
+        fleet.run(STEP);
+        let gateway = fleet.gateways.get_mut("g0").unwrap();
+        gateway.drain();
+        gateway.stop(fleet.now);
+        while !fleet.gateways["g0"].has_left() {
+            fleet.stalled.insert((TABLE, "g0"));
+            fleet.run(SECOND * 2 / 5);
+            fleet.stalled = [("g0", TABLE)].into();
+            fleet.run(STEP);
+            fleet.heal();
+        }
+        fleet.start("g0");
+        fleet.run(2 * SECOND);
+        fleet.restart_the_table();
+        fleet.run(63 * SECOND);
+        fleet.whole("g1", &chat()).answer().starts_with(&start.tokens)
+    };
+    assert!(is_kept_before(1000), "the control");
+    assert!(is_kept_before(5000), "it got another text");
+}
+
+#[test]
+fn an_answer_outlives_a_resume_that_waits_at_a_paused_gateway_that_a_new_table_never_met() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    // Its resume lies unread in this one's socket.
+    fleet.gateways.remove("g1");
+    fleet.restart_the_table();
+    fleet.run(150 * SECOND);
+    fleet.rest("g0", &start).answer();
+}
+
+#[test]
+fn an_answer_outlives_a_gateway_that_leaves_during_an_outage_of_the_table() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.cut_off(TABLE);
+    fleet.gateways.get_mut("g0").unwrap().drain();
+    fleet.run(62 * SECOND);
+    assert!(fleet.gateways["g0"].is_idle());
+    fleet.kill("g0");
+    fleet.restart_the_table();
+    fleet.heal();
+    fleet.run(63 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
+#[test]
+fn a_whole_answer_outlives_its_minute_its_gateway_and_its_decode() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.kill("g2");
+    let whole = fleet.whole("g0", &chat());
+    fleet.run(75 * SECOND);
+    fleet.start("g0");
+    fleet.restart_decodes();
+    assert_is_kept(&mut fleet, &whole);
+}
+
+#[test]
+fn a_dead_gateway_keeps_no_id_from_another_body() {
+    let faults: [fn(&mut Fleet); 2] = [|it| it.kill("g2"), |it| it.kill("g0")];
+    for fault in faults {
+        let (mut fleet, whole) = with_a_whole_answer(fault);
+        assert_ne!(fleet.whole("g1", &chat_of("id", TokenId(10))).answer(), whole.tokens);
     }
+}
+
+#[test]
+fn an_answer_outlives_a_crash_of_its_gateway_and_then_the_table() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.start("g0");
+    fleet.run(2 * SECOND);
+    fleet.restart_the_table();
+    fleet.run(63 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
+#[test]
+fn an_answer_is_not_handed_on_to_a_gateway_that_has_just_died() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.kill("g1");
+    fleet.drain("g0", SECOND);
+    ["g0", "g1"].into_iter().for_each(|it| fleet.start(it));
+    fleet.run(2 * SECOND);
+    fleet.restart_the_table();
+    fleet.run(63 * SECOND);
+    assert_is_kept(&mut fleet, &start);
+}
+
+#[test]
+fn another_body_has_an_id_after_its_minute_though_a_gateway_was_out_of_touch_in_it() {
+    let (mut fleet, whole) = with_a_whole_answer(|fleet| fleet.sever("g2", TABLE));
+    fleet.heal();
+    fleet.run(SECOND);
+    assert_ne!(fleet.whole("g1", &chat_of("id", TokenId(10))).answer(), whole.tokens);
+}
+
+#[test]
+fn a_cancelled_answer_is_not_restored_once_all_who_knew_of_the_cancel_are_lost() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.sever("g0", TABLE);
+    fleet.cancel("g1", &chat());
+    fleet.run(SECOND);
+    fleet.start("g1");
+    restart_the_table_after_a_minute(&mut fleet);
+    assert_is_new(&mut fleet, &start);
+}
+
+#[test]
+fn an_answer_whose_gateway_is_paused_for_an_hour_is_expired_and_gets_no_other_text() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    let paused = fleet.gateways.remove_entry("g0");
+    fleet.run(2 * KEPT);
+    fleet.gateways.extend(paused);
+    let start = fleet.read_all(client);
+    fleet.rest("g1", &start).assert_failed_with(EXPIRED);
+    fleet.whole("g1", &chat()).assert_failed_with(EXPIRED);
 }

@@ -1,4 +1,4 @@
-//! An answer's gateway and decode share a zone, and only its backup is outside that.
+//! An answer's gateway and decode share a zone, and only the ID table has its tokens outside that.
 
 use super::*;
 
@@ -20,21 +20,20 @@ fn assert_agree(answer: &[TokenId], other: &Client) {
 
 impl Fleet {
     fn with_a_stream_in_one_zone() -> (Self, ClientId) {
-        Self::new(&ZONED).streaming(chat())
+        let mut fleet = Self::new(&ZONED);
+        let client = fleet.ask(OWNER, &long(chat()));
+        fleet.streaming(client)
     }
 
     /// It brings no ID, and begins just as its gateway loses these.
-    fn with_an_unheard_stream(lost: &[Name]) -> (Self, ClientId) {
+    fn with_an_unlogged_stream(lost: &[Name]) -> (Self, ClientId) {
         let mut fleet = Self::new(&ZONED);
         lost.iter().for_each(|it| fleet.sever(OWNER, it));
-        let [first, retry] = fleet.with_made_up_id(OWNER);
-        let (mut fleet, client) = fleet.streaming(first);
-        fleet.clients.get_mut(&client).unwrap().chat = long(retry);
-        (fleet, client)
+        let client = fleet.ask_with_no_id(OWNER, &long(chat()));
+        fleet.streaming(client)
     }
 
-    fn streaming(mut self, chat: Chat) -> (Self, ClientId) {
-        let client = self.ask(OWNER, &long(chat));
+    fn streaming(mut self, client: ClientId) -> (Self, ClientId) {
         assert_eq!(self.read(client, 10).ending, None);
         self.add("d1@b");
         self.run(SECOND);
@@ -100,18 +99,20 @@ fn a_client_that_resumes_and_also_reads_on_in_a_zone_that_is_cut_off_gets_one_an
 }
 
 #[test]
-fn a_gateway_that_is_cut_off_ends_its_stream_within_three_seconds_and_it_resumes_elsewhere() {
+fn a_gateway_that_is_cut_off_ends_its_stream_after_thirty_seconds_and_it_resumes_elsewhere() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.cut_the_zone_off();
     ["p0@b", "d1@b"].into_iter().for_each(|it| fleet.sever(OWNER, it));
-    fleet.run(3 * SECOND);
+    fleet.run(29 * SECOND);
+    assert_eq!(fleet.read(client, 0).ending, None);
+    fleet.run(2 * SECOND);
     let start = fleet.read(client, 0);
-    start.assert_failed_with("cut off");
+    start.assert_failed_with("table does not answer");
     fleet.rest(OTHERS[0], &start).answer();
 }
 
 #[test]
-fn a_duplicate_goes_on_from_the_backup_of_a_stream_that_is_cut_off() {
+fn a_duplicate_goes_on_from_the_log_of_a_stream_that_is_cut_off() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let chat = fleet.clients[&client].chat.clone();
     fleet.cut_the_zone_off();
@@ -120,7 +121,7 @@ fn a_duplicate_goes_on_from_the_backup_of_a_stream_that_is_cut_off() {
 }
 
 #[test]
-fn either_of_two_readers_goes_on_from_the_backup_while_the_other_reads_on() {
+fn either_of_two_readers_resumes_elsewhere_while_the_other_reads_on() {
     for leaver in [0, 1] {
         let (mut fleet, first) = Fleet::with_a_stream_in_one_zone();
         let chat = fleet.clients[&first].chat.clone();
@@ -136,24 +137,21 @@ fn either_of_two_readers_goes_on_from_the_backup_while_the_other_reads_on() {
 }
 
 #[test]
-fn a_stream_goes_on_while_it_reaches_either_its_holder_or_the_table() {
-    let cases = [(&OTHERS[..1], 350), (&OTHERS[1..], 350), (&OTHERS, 700), (&[TABLE], 50)];
-    for (lost, pause_max_ms) in cases {
-        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
-        fleet.stalled.extend(lost.iter().map(|&it| (OWNER, it)));
-        let pause = fleet.longest_pause(client, 5 * SECOND);
-        assert!(pause.as_millis() <= pause_max_ms, "{lost:?}: {pause:?}");
-    }
+fn a_stream_needs_no_other_gateway() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    fleet.stalled.extend(OTHERS.map(|it| (OWNER, it)));
+    fleet.unplugged = Some(OTHERS[0]);
+    assert!(fleet.longest_pause(client, 5 * SECOND) <= 2 * STEP);
 }
 
 #[test]
-fn a_stream_keeps_a_backup_though_its_links_to_every_holder_are_reset() {
+fn an_answer_outlives_its_zone_though_links_between_gateways_were_reset() {
     for order in [OTHERS, [OTHERS[1], OTHERS[0]]] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
-        for holder in [order, order].concat() {
-            fleet.stalled.insert((OWNER, holder));
+        for other in [order, order].concat() {
+            fleet.stalled.insert((OWNER, other));
             fleet.run(3 * STEP);
-            fleet.sever(OWNER, holder);
+            fleet.sever(OWNER, other);
             fleet.heal();
         }
         fleet.run(5 * STEP);
@@ -164,7 +162,7 @@ fn a_stream_keeps_a_backup_though_its_links_to_every_holder_are_reset() {
 }
 
 #[test]
-fn a_resume_whose_first_token_waits_for_a_holder_is_answered_within_five_seconds() {
+fn a_resume_whose_first_token_waits_for_the_table_is_answered_within_five_seconds() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.vllm(DECODE).is_hung = true;
     fleet.run(3 * STEP);
@@ -173,20 +171,20 @@ fn a_resume_whose_first_token_waits_for_a_holder_is_answered_within_five_seconds
     fleet.cut_the_zone_off();
     fleet.vllm(DECODE).is_hung = false;
     fleet.run(5 * SECOND);
-    fleet.read(resume, 0).assert_failed_with("No token came");
+    fleet.read(resume, 0).assert_failed_with("table does not answer");
 }
 
 #[test]
-fn a_stream_that_has_lost_both_goes_on_as_soon_as_its_holder_is_back() {
+fn a_stream_that_was_cut_off_goes_on_as_soon_as_the_table_is_back() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.cut_the_zone_off();
     fleet.run(5 * SECOND);
-    fleet.severed.retain(|&(from, to)| [from, to].contains(&TABLE));
+    fleet.severed.retain(|&(from, to)| ![from, to].contains(&TABLE));
     assert!(fleet.longest_pause(client, 2 * SECOND) < SECOND);
 }
 
 #[test]
-fn a_holder_that_has_restarted_and_forgotten_a_recall_releases_no_token() {
+fn a_stream_that_was_cut_off_has_one_text_though_its_rival_has_restarted() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     fleet.cut_the_zone_off();
@@ -199,14 +197,14 @@ fn a_holder_that_has_restarted_and_forgotten_a_recall_releases_no_token() {
 }
 
 #[test]
-fn a_takeover_that_was_lost_with_the_table_still_leaves_one_answer() {
+fn a_frozen_stream_has_one_text_though_its_rival_and_the_table_have_restarted() {
     for away in [0, 70] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         let start = fleet.read(client, 0);
         let answer = fleet.while_the_zone_is_frozen(|fleet| {
             let answer = fleet.rest(OTHERS[0], &start).answer();
             OTHERS.into_iter().for_each(|it| fleet.start(it));
-            fleet.lose_the_table();
+            fleet.restart_the_table();
             fleet.run(away * SECOND);
             answer
         });
@@ -217,39 +215,29 @@ fn a_takeover_that_was_lost_with_the_table_still_leaves_one_answer() {
 }
 
 #[test]
-fn a_stream_whose_backup_was_never_recalled_changes_holders_under_a_new_table() {
+fn a_stream_hardly_pauses_when_the_table_and_other_gateways_restart() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.run(2 * SECOND);
     OTHERS.into_iter().for_each(|it| fleet.start(it));
     assert!(fleet.longest_pause(client, 3 * SECOND) < SECOND);
 }
 
 #[test]
-fn an_id_that_the_table_never_heard_of_has_one_answer_though_its_takeover_has_expired() {
-    let (mut fleet, client) = Fleet::with_an_unheard_stream(&[TABLE]);
+fn an_unlogged_answer_is_never_resumed_and_outlasts_a_freeze() {
+    let (mut fleet, client) = Fleet::with_an_unlogged_stream(&[TABLE]);
     let start = fleet.read(client, 0);
-    let answer = fleet.while_the_zone_is_frozen(|fleet| {
-        let answer = fleet.rest(OTHERS[0], &start).answer();
+    fleet.rest(OWNER, &start).assert_failed_with(EXPIRED);
+    fleet.while_the_zone_is_frozen(|fleet| {
+        fleet.rest(OTHERS[0], &start).assert_failed_with(EXPIRED);
         fleet.run(70 * SECOND);
         fleet.severed.clear();
-        answer
     });
-    assert_agree(&answer, &fleet.read_all(client));
+    fleet.read_all(client).answer();
 }
 
 #[test]
-fn a_request_with_no_id_is_served_with_no_holder_and_no_table_and_gets_a_backup_later() {
-    let (mut fleet, client) = Fleet::with_an_unheard_stream(&[TABLE, OTHERS[0], OTHERS[1]]);
-    fleet.severed.retain(|&(from, to)| [from, to].contains(&TABLE));
-    fleet.run(2 * SECOND);
-    let start = fleet.read(client, 0);
-    fleet.kill_the_zone();
-    fleet.rest(OTHERS[0], &start).answer();
-}
-
-#[test]
-fn a_stream_that_moves_into_its_gateways_zone_is_copied_before_it_swaps() {
+fn a_stream_that_moves_into_its_gateways_zone_outlives_that_zone() {
     let mut fleet = Fleet::new(&[OWNER, OTHERS[0], OTHERS[1], "p0@b", "d1@b"]);
     let client = fleet.ask(OWNER, &long(chat()));
     fleet.read(client, 10);
@@ -267,7 +255,7 @@ fn a_stream_that_moves_into_its_gateways_zone_is_copied_before_it_swaps() {
 }
 
 #[test]
-fn a_holder_with_no_room_says_so_and_another_is_used() {
+fn an_answer_outlives_its_zone_though_another_gateway_has_no_room() {
     for full in OTHERS {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         fleet.start_gateway(full, 100_000);
@@ -280,7 +268,7 @@ fn a_holder_with_no_room_says_so_and_another_is_used() {
 }
 
 #[test]
-fn an_ended_answers_backup_lasts_for_as_long_as_its_id_is_known() {
+fn an_ended_answer_outlives_its_zone() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let first = fleet.read_all(client);
     fleet.kill_the_zone();
@@ -290,10 +278,9 @@ fn an_ended_answers_backup_lasts_for_as_long_as_its_id_is_known() {
 }
 
 #[test]
-fn an_owner_that_reaches_its_holder_delivers_nothing_beyond_a_backup_that_was_recalled() {
+fn a_writer_whose_appends_are_late_delivers_nothing_of_its_own_beside_a_resume() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
-    // It can only be the holder, and the other cannot reach the zone.
     [OWNER, DECODE].into_iter().for_each(|it| fleet.sever(it, OTHERS[0]));
     fleet.run(2 * SECOND);
     fleet.stalled.insert((OWNER, TABLE));
@@ -305,7 +292,7 @@ fn an_owner_that_reaches_its_holder_delivers_nothing_beyond_a_backup_that_was_re
 }
 
 #[test]
-fn a_backup_is_used_though_its_zone_is_back_before_the_resume() {
+fn an_answer_is_resumed_though_its_zone_is_back_before_the_resume() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     [OWNER, DECODE].into_iter().for_each(|it| fleet.start(it));
@@ -314,7 +301,7 @@ fn a_backup_is_used_though_its_zone_is_back_before_the_resume() {
 }
 
 #[test]
-fn a_gateway_that_never_saw_the_lost_one_finds_its_backups() {
+fn a_gateway_that_never_saw_the_lost_one_finds_its_answers() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     fleet.kill_the_zone();
@@ -325,7 +312,7 @@ fn a_gateway_that_never_saw_the_lost_one_finds_its_backups() {
 }
 
 #[test]
-fn a_backup_is_found_however_many_gateways_have_joined_since_the_loss() {
+fn an_answer_is_found_however_many_gateways_have_joined_since_the_loss() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     fleet.kill_the_zone();
@@ -337,7 +324,7 @@ fn a_backup_is_found_however_many_gateways_have_joined_since_the_loss() {
 }
 
 #[test]
-fn a_resume_waits_for_a_holder_that_is_late() {
+fn a_resume_needs_no_other_gateway() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     fleet.kill_the_zone();
@@ -349,7 +336,7 @@ fn a_resume_waits_for_a_holder_that_is_late() {
 }
 
 #[test]
-fn an_answer_that_waits_for_a_worker_keeps_its_backup_and_gives_it_to_a_new_holder() {
+fn an_answer_that_waits_for_a_worker_outlives_its_zone() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     [DECODE, "d1@b"].into_iter().for_each(|it| fleet.kill(it));
     OTHERS.into_iter().for_each(|it| fleet.start(it));
@@ -362,7 +349,7 @@ fn an_answer_that_waits_for_a_worker_keeps_its_backup_and_gives_it_to_a_new_hold
 }
 
 #[test]
-fn an_answer_that_has_ended_keeps_its_backup_while_it_is_being_read() {
+fn an_answer_that_has_ended_outlives_its_zone_while_it_is_being_read() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.slow_reader = Some(client);
     let (start, whole) = (fleet.read(client, 0), fleet.read_all(client).answer());
@@ -373,10 +360,10 @@ fn an_answer_that_has_ended_keeps_its_backup_while_it_is_being_read() {
 }
 
 #[test]
-fn a_draining_holder_leaves_only_once_another_has_its_backups() {
-    for holder in OTHERS {
+fn an_answer_outlives_another_gateways_drain_and_then_its_zone() {
+    for other in OTHERS {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
-        assert!(fleet.restart_within(holder, 6 * SECOND));
+        assert!(fleet.restart_within(other, 6 * SECOND));
         let start = fleet.read(client, 0);
         fleet.kill_the_zone();
         fleet.run(SECOND);
@@ -385,27 +372,27 @@ fn a_draining_holder_leaves_only_once_another_has_its_backups() {
 }
 
 #[test]
-fn the_backup_of_a_lost_gateways_stream_lasts_as_long_as_its_record() {
+fn a_lost_gateways_answer_lasts_for_over_twenty_minutes() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     fleet.kill_the_zone();
-    fleet.run(baton_protocol::GRACE_MAX / 4 * 3);
+    fleet.run(KEPT / 4 * 3);
     fleet.rest(OTHERS[0], &start).answer();
 }
 
 #[test]
-fn a_draining_holder_stays_for_the_resumes_of_a_lost_zone() {
-    for (holder, other) in [(0, 1), (1, 0)] {
+fn an_answer_outlives_its_zone_and_then_another_gateways_drain() {
+    for (drained, other) in [(0, 1), (1, 0)] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         let start = fleet.read(client, 0);
         fleet.kill_the_zone();
-        fleet.restart_within(OTHERS[holder], 29 * SECOND);
+        fleet.restart_within(OTHERS[drained], 29 * SECOND);
         fleet.rest(OTHERS[other], &start).answer();
     }
 }
 
 #[test]
-fn an_answer_that_was_replayed_from_its_backup_outlives_the_next_zone_too() {
+fn an_answer_that_was_replayed_outlives_the_next_zone_too() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let (start, whole) = (fleet.read(client, 0), fleet.read_all(client).answer());
     [OWNER, DECODE].into_iter().for_each(|it| fleet.start(it));
@@ -416,15 +403,15 @@ fn an_answer_that_was_replayed_from_its_backup_outlives_the_next_zone_too() {
 }
 
 #[test]
-fn the_backup_of_an_answer_that_nobody_reads_outlives_a_rolling_restart_of_its_holders() {
+fn an_answer_that_nobody_reads_outlives_a_rolling_restart_and_then_its_zone() {
     for drains in [true, false] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         let start = fleet.hang_up_after(client, 0);
-        for holder in [OTHERS, OTHERS].concat() {
+        for other in [OTHERS, OTHERS].concat() {
             fleet.run(7 * SECOND);
             match drains {
-                true => assert!(fleet.restart_within(holder, 7 * SECOND)),
-                false => fleet.start(holder),
+                true => assert!(fleet.restart_within(other, 7 * SECOND)),
+                false => fleet.start(other),
             }
         }
         fleet.run(if drains { STEP } else { 2 * SECOND });
@@ -435,15 +422,13 @@ fn the_backup_of_an_answer_that_nobody_reads_outlives_a_rolling_restart_of_its_h
 }
 
 #[test]
-fn retries_that_are_refused_keep_the_copy_at_a_holder_or_at_the_first_gateway() {
+fn an_answer_outlives_its_decode_or_its_zone_while_its_retries_are_refused() {
     for lost in [&[OWNER, DECODE][..], &[DECODE]] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         let start = fleet.hang_up_after(client, 0);
         lost.iter().for_each(|it| fleet.kill(it));
-        let refused = (baton_sim::rig::id_of(&start.chat), start.chat.body);
-        for number in 0..80 {
-            let gateway = fleet.gateways.get_mut(OTHERS[0]).unwrap();
-            gateway.handle_refusal(fleet.now, ClientId(!number), refused, None);
+        for _ in 0..80 {
+            fleet.refuse(OTHERS[0], &start.chat, Duration::ZERO);
             fleet.run(SECOND);
         }
         fleet.rest(OTHERS[1], &start).answer();
@@ -451,7 +436,7 @@ fn retries_that_are_refused_keep_the_copy_at_a_holder_or_at_the_first_gateway() 
 }
 
 #[test]
-fn a_lost_zones_backup_waits_for_a_client_that_is_slow_to_notice() {
+fn a_lost_zones_answer_waits_for_a_client_that_is_slow_to_notice() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     let start = fleet.read(client, 0);
     fleet.kill_the_zone();
@@ -460,7 +445,7 @@ fn a_lost_zones_backup_waits_for_a_client_that_is_slow_to_notice() {
 }
 
 #[test]
-fn a_new_gateway_finds_a_holder_that_has_left_the_list() {
+fn a_new_gateway_finds_an_answer_though_the_others_have_left_the_list() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     OTHERS.into_iter().for_each(|it| fleet.unlist(it));
     let start = fleet.read(client, 0);
@@ -470,7 +455,7 @@ fn a_new_gateway_finds_a_holder_that_has_left_the_list() {
 }
 
 #[test]
-fn a_backup_is_found_though_its_owners_address_is_back_in_its_holders_zone() {
+fn an_answer_is_found_though_its_gateways_address_is_back_in_another_zone() {
     for zone in ["b", "c"] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         let start = fleet.read(client, 0);
@@ -481,7 +466,7 @@ fn a_backup_is_found_though_its_owners_address_is_back_in_its_holders_zone() {
 }
 
 #[test]
-fn an_answer_that_is_still_being_read_keeps_its_backup_after_a_duplicate() {
+fn an_answer_that_is_still_being_read_outlives_a_duplicate_and_then_its_zone() {
     for is_restarted in [false, true] {
         let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
         fleet.slow_reader = Some(client);
@@ -496,45 +481,30 @@ fn an_answer_that_is_still_being_read_keeps_its_backup_after_a_duplicate() {
     }
 }
 
-/// Its decode's word is not enough, so each reply finds the stream still in doubt.
 #[test]
-fn a_stream_that_waits_for_its_holder_under_a_new_table_does_not_flood_its_decode() {
+fn a_stream_outlives_a_restart_of_the_table_while_it_reaches_no_other_gateway() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.stalled.extend(OTHERS.map(|it| (OWNER, it)));
-    fleet.lose_the_table();
+    fleet.restart_the_table();
     fleet.run(3 * SECOND);
-    assert!((1..500).contains(&fleet.echoes), "it asked for {} echoes", fleet.echoes);
     fleet.heal();
     fleet.read_all(client).answer();
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_request_with_no_id_is_served_with_no_table_and_gets_no_second_text_once_its_zone_is_lost() {
+    let (mut fleet, client) = Fleet::with_an_unlogged_stream(&[TABLE, OTHERS[0], OTHERS[1]]);
+    let start = fleet.read(client, 0);
+    fleet.kill_the_zone();
+    fleet.rest(OTHERS[0], &start).assert_failed_with(EXPIRED);
+    let retry = Chat { has_new_id: false, ..start.chat };
+    fleet.whole(OTHERS[0], &retry).assert_failed_with(EXPIRED);
+}
 
-    #[test]
-    #[should_panic(expected = "it paused for")]
-    fn a_sampled_stream_waits_at_most_200_ms_for_a_silent_holder() {
-        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
-        fleet.stalled.extend(OTHERS.map(|it| (OWNER, it)));
-        let pause = fleet.longest_pause(client, 2 * SECOND);
-        assert!(pause < SECOND / 4, "it paused for {pause:?}");
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be found")]
-    fn a_sampled_answer_with_no_backup_outlives_its_gateway_and_its_decode() {
-        let (mut fleet, client) = Fleet::with_an_unheard_stream(&[TABLE, OTHERS[0], OTHERS[1]]);
-        let start = fleet.read(client, 0);
-        fleet.kill_the_zone();
-        fleet.rest(OTHERS[0], &start).answer();
-    }
-
-    #[test]
-    #[should_panic(expected = "cannot be continued")]
-    fn a_sampled_answer_outlives_the_loss_of_its_holder_and_the_table_together() {
-        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
-        fleet.lose_the_table();
-        OTHERS.into_iter().for_each(|it| fleet.start(it));
-        fleet.read_all(client).answer();
-    }
+#[test]
+fn a_sampled_answer_outlives_the_restart_of_other_gateways_and_the_table_together() {
+    let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+    fleet.restart_the_table();
+    OTHERS.into_iter().for_each(|it| fleet.start(it));
+    fleet.read_all(client).answer();
 }
