@@ -27,7 +27,7 @@ const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 const GIVES_WAY_FROM_TOKENS: usize = 32_768;
 
 /// A first token that was allowed to be late has this long for its commit.
-const EXCUSED_COMMIT_MAX: Duration = Duration::from_secs(2);
+const EXCUSED_COMMIT_MAX: Duration = Duration::from_secs(1);
 
 /// A turn waits for the worker that has its conversation for this part of the time that is allowed for
 /// those tokens. It asks seldom, since each try sends the names of all its pages.

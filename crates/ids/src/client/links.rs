@@ -133,6 +133,12 @@ impl Links {
         }
     }
 
+    /// When a replica that has yet to answer its heartbeat next goes out of reach.
+    pub(super) fn next_loss_after(&self, time: Duration) -> Option<Duration> {
+        let asked = self.links.iter().flatten().filter_map(|it| it.asked_at);
+        asked.map(|at| at + OUT_OF_REACH_AFTER).filter(|&at| at > time).min()
+    }
+
     pub(super) fn probe_at(&self, waiting_since: Duration) -> Option<Duration> {
         self.links.iter().flatten().filter_map(|it| it.probe_at(waiting_since)).min()
     }

@@ -196,6 +196,7 @@ impl ShardClient {
             self.lease.stop_at(),
             session.and_then(|it| it.wake_at(self.runs.has_unsent())),
             session.and_then(|it| self.links.probe_at(it.waiting_since()?)),
+            self.links.next_loss_after(self.ticked_at),
         ];
         let sending = sending.into_iter().flatten().filter(|_| !self.lease.is_over());
         sending.chain(self.waits.wake_at()).fold(self.ticked_at + TICK, Duration::min)

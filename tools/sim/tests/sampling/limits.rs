@@ -56,7 +56,7 @@ fn paused_answers_outlive_an_outage_of_the_table_of_over_a_minute() {
     fleet.heal();
     fleet.run(70 * SECOND);
     set_limit(&mut fleet, 0);
-    clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
+    clients.into_iter().for_each(|it| _ = fleet.read_or_resume(it).answer());
 }
 
 #[test]
@@ -116,9 +116,10 @@ fn a_new_tenants_request_may_have_many_choices() {
         chat.sampling.choice = Some(index).filter(|&it| it > 0);
         fleet.ask("g0", &chat)
     };
-    for client in Vec::from_iter((0..8).map(choice)) {
-        assert_eq!(fleet.read(client, 100).ending, None);
-    }
+    let clients = Vec::from_iter((0..8).map(choice));
+    clients.iter().for_each(|&it| assert_eq!(fleet.read(it, 1).ending, None));
+    fleet.run(300 * SECOND);
+    clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
 }
 
 #[test]
@@ -183,9 +184,7 @@ fn assert_a_late_forecast_is_not_taken_for_new(paused: Name, way: (Name, Name)) 
     // A gateway whose question is slow goes by the last reply that it has read.
     fleet.stalled.extend([("g1", TABLE)].into_iter().filter(|it| it.0 == paused));
     fleet.run(SECOND / 10);
-    let last = fleet.ask("g1", &chat("last", 1));
-    fleet.run(SECOND / 12);
-    fleet.stalled.clear();
+    let last = fleet.ask_with_no_id("g1", &chat("last", 1));
     assert!(matches!(fleet.read_all(last).ending, Some(Ok(()))));
 }
 

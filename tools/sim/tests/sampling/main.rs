@@ -109,6 +109,17 @@ impl Fleet {
         self.read_all(client)
     }
 
+    /// It is resumed if it has waited too long for the table.
+    fn read_or_resume(&mut self, client: ClientId) -> Client {
+        let client = self.read_all(client);
+        if client.ending == Some(Ok(())) {
+            return client;
+        }
+        client.assert_failed_with("Resume it later");
+        self.run(SECOND);
+        self.rest(client.gateway, &client)
+    }
+
     fn first_tokens(&mut self, gateway: Name, chat: &Chat) -> Client {
         let client = self.ask(gateway, chat);
         self.hang_up_after(client, 10)

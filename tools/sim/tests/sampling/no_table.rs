@@ -1,5 +1,9 @@
 //! A stream waits 30 s for the ID table, and its answer outlives any outage of that.
 
+use baton_ids::Settings;
+use baton_ids::testing::Group;
+use baton_protocol::table::{Order, TableId};
+
 use super::*;
 
 /// The fleet, a client that has read ten tokens, and its decode. Its gateway no longer reaches the table.
@@ -26,9 +30,9 @@ fn a_stream_outlives_any_pause_of_its_decode_with_no_table() {
             pause(&mut fleet, home);
             fleet.run(seconds * SECOND);
             fleet.heal();
-            fleet.sever("g0", TABLE);
             fleet.vllm(home).is_hung = false;
-            fleet.read_all(client).answer();
+            let read = if seconds < 30 { Fleet::read_all } else { Fleet::read_or_resume };
+            read(&mut fleet, client).answer();
         }
     }
 }
@@ -56,16 +60,17 @@ fn a_stream_does_not_go_on_with_no_table_once_another_gateway_has_had_its_log() 
 }
 
 #[test]
-fn an_answer_outlives_a_new_table_while_its_client_retries() {
+fn an_answer_outlives_an_outage_of_the_table_while_its_client_retries() {
     for lost in [None, Some("g0"), Some("the decodes")] {
         let mut fleet = Fleet::new(&PAIR);
         let start = fleet.first_tokens("g0", &chat());
         fleet.run(5 * SECOND);
-        fleet.restart_the_table();
+        fleet.cut_off(TABLE);
         for _ in 0..6 {
             fleet.run(10 * SECOND);
             fleet.rest("g1", &start).assert_failed_with("table");
         }
+        fleet.heal();
         fleet.run(20 * SECOND);
         match lost {
             Some("the decodes") => fleet.restart_decodes(),
@@ -107,9 +112,10 @@ fn a_stream_outlives_its_decode_just_as_the_table_returns_from_a_long_outage() {
     let mut fleet = Fleet::new(&PAIR);
     let client = fleet.ask("g0", &Chat { max_tokens: 8000, ..chat() });
     fleet.read(client, 10);
+    let home = fleet.busy_decode();
     fleet.cut_off(TABLE);
-    fleet.run(70 * SECOND);
-    fleet.kill(fleet.busy_decode());
+    fleet.run(28 * SECOND);
+    fleet.kill(home);
     fleet.restart_the_table();
     fleet.heal();
     fleet.read_all(client).answer();
@@ -234,6 +240,8 @@ fn a_stream_outlives_a_pause_of_its_decode_just_as_the_table_goes() {
         fleet.stalled.insert(("g0", TABLE));
         fleet.run(SECOND);
         fleet.stalled.retain(|&(_, to)| to == TABLE);
+        fleet.run(20 * SECOND);
+        fleet.heal();
         fleet.read_all(client).answer();
     }
 }
@@ -324,6 +332,8 @@ fn a_stream_outlives_a_table_that_goes_during_its_swap() {
     fleet.stalled.insert((fleet.busy_decode(), "g0"));
     fleet.run(2 * SECOND);
     fleet.stalled.retain(|&(_, to)| to == TABLE);
+    fleet.run(20 * SECOND);
+    fleet.heal();
     fleet.read_all(client).answer();
 }
 
@@ -339,6 +349,41 @@ fn a_stream_that_was_cut_off_does_not_go_on_once_every_witness_of_its_rival_has_
     fleet.restart_the_table();
     fleet.heal();
     assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+}
+
+#[test]
+fn a_stream_waits_30_s_for_the_table_and_can_then_be_resumed() {
+    let (mut fleet, client, _) = without_a_table(&chat());
+    fleet.run(28 * SECOND);
+    assert_eq!(fleet.clients[&client].ending, None);
+    fleet.run(3 * SECOND);
+    let start = fleet.clients[&client].clone();
+    start.assert_failed_with("Resume it later");
+    fleet.rest("g1", &start).answer();
+}
+
+#[test]
+fn a_stream_does_not_go_on_in_another_table() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &Chat { max_tokens: 2000, ..chat() });
+    let start = fleet.read(client, 10);
+    fleet.replace_the_table();
+    let end = fleet.read_all(client);
+    assert!(matches!(end.ending, Some(Err(_))) && end.tokens == start.tokens, "{end:?}");
+}
+
+/// Their logs outgrow what was reserved for them, and together the table.
+#[test]
+fn answers_that_find_no_room_in_the_table_pause_and_do_not_fail() {
+    let mut table =
+        Group::new(Duration::ZERO, TableId(1), Settings::new(600 * SECOND, 400_000, KEPT));
+    table.order(Duration::ZERO, Order::Confirm { none_lost: true });
+    let mut fleet = Fleet::with_table(&LONE, table);
+    let long = |id| Chat { max_tokens: 40_000, ..chat_of(id, HARMLESS) };
+    let clients = ["one", "two", "three"].map(|id| fleet.ask("g0", &long(id)));
+    fleet.run(900 * SECOND);
+    assert!(fleet.gateways["g0"].counters().appends_without_room > 0, "there was room");
+    clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
 }
 
 mod known_issues {
