@@ -29,9 +29,10 @@ These are the thread's CPU times, in two alternating runs of each, with the `qui
 | Adding 4 bytes to each of as many bare vectors | 23 to 50 |
 
 The first prefetch gains little by itself, since the store to the log still waits alone. A request's open, first append, ending and close took 8.5 µs together.
+Those runs were of 20 s of table time. One of 100 s, with 550,000 records, took 269 ns a token and 13.6 µs a request, beside 56 ns for bare vectors. That is 48% of a core. No run had a quiet machine.
 
 **The roofline.** A stream is touched once in 33 ms, so its record and its log's end are in no cache, and nor are their pages' addresses. The bare vectors show what one such miss costs when misses overlap freely.
-A token here has four or five lines of record and one of log, and `perf` puts most of its time in those two prefetches. So it is four to eight times that floor, and takes 30% of a core on that machine.
+A token here has four or five lines of record and one of log, and `perf` puts most of its time in those two prefetches. So it is four to eight times that floor.
 
 **Not tried.** The last few tokens could wait in the lease's slot, which lies beside its gateway's other slots. Then only one append in eight would touch the record and the log.
 Every reader of a log, and the snapshot, would have to join two pieces. Huge pages for the records would also help.
