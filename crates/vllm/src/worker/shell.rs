@@ -11,11 +11,12 @@ use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::task::{AbortHandle, JoinHandle, JoinSet};
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description, Request};
 use super::frames::Frames;
+use super::jobs::Jobs;
 use super::{Action, Engine, Event, Job, Progress, Worker};
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
@@ -34,7 +35,7 @@ pub struct WorkerShell {
     callers: Callers,
     frames: Frames,
     vllm: Server,
-    jobs: BTreeMap<Job, AbortHandle>,
+    jobs: Jobs,
     allow_faults: bool,
     engine_pid: Option<u32>,
     sidecars: Vec<Server>,
@@ -61,7 +62,7 @@ pub fn start(
         callers: Callers::default(),
         frames: Frames::default(),
         vllm,
-        jobs: BTreeMap::new(),
+        jobs: Jobs::new()?,
         allow_faults,
         engine_pid: None,
         sidecars: Vec::new(),
@@ -267,17 +268,17 @@ async fn run(
     vllm: Server,
     driver: Driver<WorkerShell>,
 ) {
-    let tell = |event| driver.with(|shell, now| shell.worker.handle(now, job, event));
+    let tell = |event| driver.post(move |shell, now| shell.worker.handle(now, job, event));
     if let Err(error) = client::generate(&vllm, &request, Some(&layout), tell).await {
         tracing::warn!(%error, "vLLM failed a request");
         // Gateways must hear of a death before they try its cause elsewhere.
         if !is_healthy(&vllm).await {
-            driver.with(WorkerShell::lose_engine);
+            driver.post(WorkerShell::lose_engine);
         }
     }
     // If it has ended in another way already, this changes nothing.
     tell(Event::Failed);
-    driver.inspect(|shell| shell.jobs.remove(&job));
+    driver.post(move |shell, _| shell.jobs.stop(job));
 }
 
 /// The sidecars tell what came of it, so a decode that computes the prompt itself proves nothing.
@@ -306,10 +307,9 @@ impl Shell for WorkerShell {
                     // With no engine, it is one that no vLLM has.
                     let layout = self.worker.info.as_ref().map(|it| it.layout.clone());
                     let (layout, vllm) = (layout.unwrap_or_default(), self.vllm.clone());
-                    let task = tokio::spawn(run(job, request, layout, vllm, driver.clone()));
-                    self.jobs.insert(job, task.abort_handle());
+                    self.jobs.start(job, run(job, request, layout, vllm, driver.clone()));
                 }
-                Action::Stop(job) => self.jobs.remove(&job).iter().for_each(AbortHandle::abort),
+                Action::Stop(job) => self.jobs.stop(job),
             }
         }
         let wanted = mem::take(&mut self.wanted_samples);
