@@ -122,6 +122,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A second tier with vLLM](a-second-tier-with-vllm.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
+- [Baton writes its own rules, and llguidance matches them](llguidance.md)
+- [Four known issues that no parser can fix](what-no-parser-can-tell.md)
 - [Every format, tried again](every-format-tried-again.md)
 
 ### Operating

@@ -448,3 +448,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Pools took more than their machine had](pools-took-more-than-their-machine.md)
 - [The metrics vanished with two API servers](metrics-vanished-with-two-api-servers.md)
 - [A decode walked every stream for each token](a-decode-walked-every-stream-for-each-token.md)
+- [Grammars bent valid answers](a-grammar-bent-valid-answers.md)
+- [A budget for thinking counted from a quoted tag, or not at all](a-budget-counted-from-a-quoted-tag.md)
+- [The gateway's check passed invalid values, and failed valid ones](gaps-in-the-check-of-a-schema.md)

@@ -9,7 +9,7 @@
 **Options.** [The first fix](a-pattern-with-no-anchor.md) put rules for escapes at an open end of the pattern, which left out the match itself, and patterns with anchors in only some branches.
 To allow only the short escapes would have been a third of the states. But a model that may write `\` will write `\u00e9`, and would then be forced to a control character.
 
-**The fix.** [`escapes.py`](../../python/baton_kv/escapes.py) replaces each class, dot or escaped letter by all the ways that JSON can write one of its letters, and has xgrammar make a plain automaton of that. A class that matches nothing with an escape gets none.
+**The fix.** `escapes.py` replaces each class, dot or escaped letter by all the ways that JSON can write one of its letters, and has xgrammar make a plain automaton of that. A class that matches nothing with an escape gets none.
 It takes each class's meaning from the code that respells a `regex`, so the second copy of JavaScript's spaces and line ends is deleted, with the rules for open ends.
 Where xgrammar makes rules and no automaton, the text around a match is a mark, which becomes any JSON text, or any text between tags. Between tags it had lost its quotes too.
 

@@ -6,7 +6,7 @@
 
 **The cause.** JSON Schema looks for a pattern in any part of a string, and xgrammar matches it against all of it. The gateway's check passed, since `/` is valid.
 
-**The fix.** [Each branch gets any text](../../python/baton_kv/patterns.py) at an end that has no anchor, in `pattern` and in `patternProperties`. A 400 would have been simpler, but would refuse schemas such as `[a-z]+` that work today.
+**The fix.** Each branch gets any text at an end that has no anchor, in `pattern` and in `patternProperties`. A 400 would have been simpler, but would refuse schemas such as `[a-z]+` that work today.
 Where xgrammar makes no automaton, that text leaves out what JSON must escape, or it could run past its quote.
 The first fix still kept a quote or a newline out of a JSON string with `\S`, since xgrammar's patterns match no escape. So rules of their own allowed those at an open end of an automaton, until [a later fix](a-pattern-that-allowed-no-escape.md) replaced them.
 

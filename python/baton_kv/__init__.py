@@ -20,12 +20,14 @@ engine      how vLLM's engine refuses, ends and pauses their requests
 pauses      which requests those are
 logs        how an answer goes on from its log
 masks       how it holds an answer to its grammar
+reasoning   where that grammar begins, and the budget for thinking
 routes      what Baton's own gateway and worker ask of a vLLM
 renders     a client's body as tokens, with each of its grammars tried first
 trials      the processes that try them, and may die
-schemas     which JSON schemas xgrammar enforces in full
-grammars    what it would allow that they do not
-arguments   the same, for a call that is written as XML
+grammars    compiles one, for llguidance (`_matcher`, from python/matcher) or xgrammar
+tags        a structural tag as rules, from `schemas`, `arguments`, `objects`, `strings` and `ranges`
+subschemas  a JSON schema's references and choices, taken apart
+lark        those rules as text
 """
 
 import time

@@ -1,115 +1,89 @@
-"""Narrows the arguments of a call that is written as XML.
+"""Writes the rules for a call whose arguments stand between tags, as in XML.
 
 A string has no quotes or escapes there: its parser takes all that is between two tags.
 """
 
 import json
 import re
-import sys
+from typing import Any, NamedTuple
 
-from .lengths import COUNTED, Rules, between_tags, written
-from .letters import class_of, has, ranges_of
-
-PADDING = r" \[ \\n\\r\\t\]\* "
-END_TAG = r'"(?:</parameter>|</arg_value>|</cofl:value>|<\|close\|>argument<\|sep\|>'
-END_TAG += r'|</\\uff5cDSML\\uff5c ?parameter>)"'
-VALUE = re.compile(rf'(?<=")(?:{PADDING}| )([\w.-]+)(?:{PADDING}| )(?=({END_TAG}))')
-# Qwen's calls end so, and only its parser takes a newline off each end of a value.
-QWEN_END = r'"\n</function>\n</tool_call>"'
-# With no arguments, one newline stands for both of these.
-QWEN_CALL = re.compile(rf'>\\n"( [\w.-]+ {re.escape(QWEN_END)})')
-# These rules allow any value of their type.
-FREE = ("xml_", "basic_", "cohere_any")
-# The name of an argument that no schema lists, as in any tool that is not strict.
-IDENTIFIER = re.compile(r"^(xml_variable_name[_\d]* ::= ).*$", re.MULTILINE)
-ANY_NAME = r"[^<>\"\n]+"
-ANY_LETTER = r"(([\0-\U0010ffff]))"
-
-# A literal, a class, or a name.
-WORD = re.compile(r'"(?:\\.|[^"\\])*"|\[(\^?)((?:\\.|[^]\\])*)\]|([A-Za-z_][\w.-]*)')
-CLASS = r"\[(?:\\.|[^]\\])*\]"
-LINE_ENDS = "\n\r\u2028\u2029"
-SPACES = "\u1680\u2028\u2029\u202f\u205f\u3000\ufeff" + "".join(map(chr, range(0x2000, 0x200B)))
+from .lark import EMPTY, Body, either, literal, then, without
+from .objects import Layout, object_of
+from .schemas import Values, listed_in
+from .strings import BETWEEN_TAGS, is_any_string
+from .subschemas import types_of, values_of
 
 
-def narrowed_arguments(rules: str) -> str:
-    # The rules that values are made of, each with the tag that ends its value.
-    names: list[tuple[str, str]] = []
-    padding = r' "\n" ' if QWEN_END in rules else " "
-
-    def unpadded(value: re.Match[str]) -> str:
-        if value[1].startswith(FREE):
-            return value[0]
-        names.append((value[1], json.loads(value[2]).partition(">")[0] + ">"))
-        return f"{padding}{value[1]}{padding}"
-
-    rules = IDENTIFIER.sub(lambda it: it[1] + ANY_NAME, VALUE.sub(unpadded, rules))
-    rules = QWEN_CALL.sub(r'>" "\\n"?\1', rules)
-    rule = re.compile(r"^(\S+) ::= (.*)$", re.MULTILINE)
-    bodies, cures = dict(rule.findall(rules)), {}
-    added: dict[str, str] = {}
-    for name, end in names:
-        if name in bodies and name not in cures and not name.startswith(FREE):
-            names += [(it[3], end) for it in WORD.finditer(bodies[name]) if it[3]]
-            added |= _stopping_at(end, name, _narrowed_rule(name, bodies[name]))
-            cures[name] = added.pop(name)
-            if (counted := COUNTED.search(cures[name])) and bodies[counted[1]] == ANY_LETTER:
-                added |= (string := between_tags(name, counted, end))
-                cures[name] = cures[name].replace(counted[0], next(iter(string)))
-    rules = rule.sub(lambda it: f"{it[1]} ::= {cures.get(it[1], it[2])}", rules)
-    return rules + written(added)
+class Style(NamedTuple):
+    before_name: str
+    # What follows the name, for a string and for another value.
+    before_text: str
+    before_json: str
+    end: str
 
 
-def _narrowed_rule(name: str, body: str) -> str:
-    is_counted = re.search(r"_characters[_\d]*$", name)
-    # In a JSON string, whose quotes show where it ends.
-    if is_counted and body != ANY_LETTER:
-        return body
-
-    def narrowed_class(word: re.Match[str]) -> str:
-        if not word[2]:
-            return word[0]
-        ranges = ranges_of(word[0])
-
-        def spans(letter: str) -> bool:
-            return any(low < ord(letter) < high for low, high in ranges)
-
-        # `between_tags` allows it again.
-        banned = "<" if is_counted else LINE_ENDS * (ranges == [(0, sys.maxunicode)])
-        # Some form of `\S`.
-        if spans("\u2003") and not has(ranges, "\xa0"):
-            banned += SPACES
-        return class_of(ranges, banned) if banned else word[0]
-
-    return WORD.sub(narrowed_class, body)
+def _deepseeks(mark: str) -> Style:
+    tag = f"{mark}parameter"
+    return Style(f'<{tag} name="', '" string="true">', '" string="false">', f"</{tag}>")
 
 
-def _stopping_at(end: str, name: str, body: str) -> Rules:
-    """That rule and what it needs, so that no endless repeat of a class runs on past `end`.
+STYLES = {
+    "qwen_xml": Style("<parameter=", ">", ">", "</parameter>"),
+    "minimax_xml": Style('<parameter name="', '">', '">', "</parameter>"),
+    "glm_xml": Style("<arg_key>", "</arg_key><arg_value>", "</arg_key><arg_value>", "</arg_value>"),
+    "deepseek_xml": _deepseeks("｜DSML｜"),
+    "deepseek_v4_1_xml": _deepseeks("｜DSML｜ "),
+}
+SPACE = r"/[ \t\r\n]{0,16}/"
+# A parser would not read such a name whole.
+CUT_NAME = re.compile(r'[<>"\n]|^\s|\s$|^$')
 
-    Any other way to spell that tag is left to the gateway's check. A ban on `<` would be worse:
-    the model would write it all the same, as the tag's start, and so cut its string short.
-    """
-    rules: Rules = {}
 
-    def rules_for(letters: str) -> str | None:
-        """Each stands for a text whose last `matched` letters begin `end`."""
-        ranges, run = ranges_of(letters), f"{name}_run_{len(rules)}"
-        if not all(has(ranges, it) for it in end):
-            return None
-        rules[f"{run}_0"] = f'{class_of(ranges, "<")}* ("" | "<" {run}_1)'
-        rules[f"{run}_some"] = f'{class_of(ranges, "<")} {run}_0 | "<" {run}_1'
-        for matched, letter in enumerate(end[1:], 1):
-            ways = ['""', f'"<" {run}_1', f"{class_of(ranges, '<' + letter)} {run}_0"]
-            ways += [rf'"\u{ord(letter):04x}" {run}_{matched + 1}'] * (matched < len(end) - 1)
-            rules[f"{run}_{matched}"] = " | ".join(ways)
-        return run
+def arguments(values: Values, root: Any, style_name: str, wraps_in_newlines: bool) -> Body:
+    """Whitespace comes before each argument. Whoever ends the call allows it after the last."""
+    rules, style = values.rules, STYLES[style_name]
+    end, newline = literal(style.end), r'"\n"' if wraps_in_newlines else EMPTY
+    any_text = rules.terminal(without([style.end]))
 
-    def stopped(word: re.Match[str]) -> str:
-        run = word[0].endswith("]*") and rules_for(word[0][:-1])
-        return f"{run}_0" if run else word[0]
+    def member(name: Body, schemas: list[Any]) -> Body:
+        branches = values.subschemas.branches(schemas)
+        ways = [*map(values.ways, branches)]
+        container = either(it.containers for it in ways)
+        texts = []
+        for branch in branches:
+            listed = listed_in(branch)
+            if any(isinstance(it, str) and style.end in it for it in listed or ()):
+                raise ValueError("this model's calls would take a listed string for a tag")
+            is_string = listed is None and "string" in types_of(branch)
+            if is_string and is_any_string(branch):
+                texts.append(any_text)
+            # The lexer would not leave a string for a container that begins alike.
+            elif is_string and container and style.before_text == style.before_json:
+                rules.left_out.add("type")
+                texts.append(any_text)
+            elif text := values.strings(branch, BETWEEN_TAGS):
+                texts.append(then(newline, text if listed else f"({text} & {any_text})", newline))
+        words = [word for it in ways for word in it.words]
+        pythons = [*map(str, words)] if style_name == "qwen_xml" else []
+        scalars = map(literal, [*map(json.dumps, words), *pythons])
+        # Where a string is allowed, a parser takes a value with other padding for one.
+        padding = newline if texts else SPACE
+        scalar = then(padding, either([*scalars, *(it.numbers for it in ways)]), padding, end)
+        opened = then(rules.terminal(SPACE), container, rules.terminal(then(SPACE, end)))
 
-    some = re.fullmatch(rf"\(\(({CLASS}) {re.escape(name)}\) \| \(\1\)\)", body)
-    run = some and rules_for(some[1])
-    body = f"{run}_some" if run else re.sub(rf"{CLASS}\*|{WORD.pattern}", stopped, body)
-    return rules | {name: body}
+        def after(mark: str, value: Body) -> Body:
+            tag = then(SPACE, literal(style.before_name), name, literal(mark))
+            return then(rules.terminal(tag), value) if value else ""
+
+        text = after(style.before_text, rules.terminal(then(either(texts), end)))
+        other = after(style.before_json, either([rules.terminal(scalar), opened]))
+        return either([text, other])
+
+    layout = Layout(BETWEEN_TAGS, member, (EMPTY, EMPTY), EMPTY, is_ordered=False)
+    branches = [it for it in values.subschemas.branches([root]) if "object" in types_of(it)]
+    for branch in branches:
+        if any(CUT_NAME.search(name) for it in values_of(branch, "properties") for name in it):
+            why = "this model's calls cannot have a name with `<`, `>`, a quote or padding"
+            raise ValueError(why)
+        rules.left_out |= {key for it in branch for key in it.keys() & {"const", "enum"}}
+    return rules.rule(either(object_of(values, it, layout) for it in branches))

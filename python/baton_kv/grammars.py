@@ -1,37 +1,126 @@
-"""Narrows a grammar where xgrammar would allow an answer that breaks its schema."""
+"""Compiles a request's grammar, for a trial or for a decode.
+
+Baton writes the rules, and llguidance matches them. But a client's own `grammar` is in a dialect of
+xgrammar's, whose meaning llguidance's lexer would change, so xgrammar matches that as it is.
+"""
 
 import json
 import re
-from typing import Any
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from typing import Any, NamedTuple, Protocol
 
+import numpy
 import xgrammar
 
-from .arguments import narrowed_arguments
-from .escapes import with_escapes_in_patterns
-from .formats import with_formats_mended
-from .lengths import read, with_escapes
-from .ranges import with_ranges
+from . import _matcher
+from .lark import Rules
+from .tags import Format, Tags
 
-# A string of limited length is made of these. JSON allows no control character at all.
-LOOSE_CHARACTER, CHARACTER = r"[^\"\\\r\n]", r"[^\0-\x1f\"\\]"
-# While an additional property's name begins as a listed one does, an escape could make it the same.
-ESCAPE_IN_NAME = re.compile(
-    r'^(\S+_key[_\d]* ::= .*?) \| \("\\\\" \S*basic_escape\S* \S*basic_string_sub[_\d]*\)',
-    re.MULTILINE,
-)
+# A kind of grammar, and its text.
+Grammar = tuple[str, str]
+
+# A Lark grammar's escapes that xgrammar gets wrong. It also prints `ée` as one of them, `\xe9e`.
+MISREAD = re.compile(r"\\x\w\w[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]")
+MISPRINTED = re.compile(r"[\x7f-\xff][\da-fA-F]")
 
 
-def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
-    rules = str(grammar)
-    narrow = ESCAPE_IN_NAME.sub(r"\1", rules.replace(LOOSE_CHARACTER, CHARACTER))
-    narrow = with_formats_mended(narrow)
-    narrow = with_escapes_in_patterns(with_escapes(narrow, read(narrow), CHARACTER))
-    narrow = with_ranges(narrowed_arguments(narrow))
-    if narrow == rules:
-        return grammar
-    # xgrammar prints `ée` as `\xe9e`, and would read that as one letter.
-    narrow = re.sub(r"\\.", lambda it: r"\u00" if it[0] == r"\x" else it[0], narrow)
-    return xgrammar.Grammar.from_ebnf(narrow)
+class Matcher(Protocol):
+    """Follows an answer's text. Whoever holds it sees to the tokens that end one."""
+
+    def take(self, token: int) -> bool: ...
+    def give_back(self, tokens: int) -> None: ...
+    def may_end(self) -> bool: ...
+    def mask(self) -> bytes: ...
+
+
+class Compiled(NamedTuple):
+    # An answer must keep to one of them.
+    matchers: list[Matcher]
+    # The keywords of JSON Schema that only the gateway's check enforces.
+    left_out: set[str]
+    # The tokens that it asks for as such, and not as text.
+    named_ids: set[int]
+
+
+class Compiler:
+    def __init__(self, tokens: Sequence[bytes], spaces_max: int | None = None) -> None:
+        """`spaces_max` limits each run of whitespace in JSON."""
+        self.tokens, self._spaces_max = list(tokens), spaces_max
+        self._vocabulary = _matcher.Vocabulary(self.tokens)
+
+    @cached_property
+    def _xgrammar(self) -> xgrammar.GrammarCompiler:
+        """Its cache would be shared between tenants, and a hit can be timed."""
+        words = xgrammar.TokenizerInfo([*self.tokens, b"end"], stop_token_ids=[len(self.tokens)])
+        return xgrammar.GrammarCompiler(words, max_threads=1, cache_enabled=False)
+
+    def compile(self, kind: str, text: str) -> Compiled:
+        """Raises ValueError if the grammar is at fault, and other errors if it is malformed."""
+        format, compiled = _as_a_format(kind, text), Compiled([], set(), set())
+        # vLLM puts a client's constraint and the tools' calls side by side so.
+        is_pair = format["type"] == "or" and len(format["elements"]) == 2
+        for it in format["elements"] if is_pair else [format]:
+            if it["type"] == "grammar":
+                grammar = getattr(xgrammar.Grammar, f"from_{it.get('syntax', 'ebnf')}")
+                ready = self._xgrammar.compile_grammar(grammar(it["grammar"]))
+                compiled.matchers.append(_Xgrammar(ready, len(self.tokens)))
+                named = re.findall(r"\bToken\((\d+(?:, \d+)*)\)", str(ready.grammar))
+            else:
+                rules = Rules()
+                lark = rules.text(Tags(rules, self._spaces_max).body(it))
+                compiled.matchers.append(_matcher.Matcher(self._vocabulary, lark))
+                compiled.left_out.update(rules.left_out)
+                named = re.findall(r"(?:: | )<\[(\d+)\]>", lark)
+            compiled.named_ids.update(int(id) for ids in named for id in ids.split(","))
+        return compiled
+
+
+class _Xgrammar:
+    def __init__(self, grammar: xgrammar.CompiledGrammar, tokens: int) -> None:
+        self._matcher = xgrammar.GrammarMatcher(grammar)
+        self._mask = xgrammar.allocate_token_bitmask(1, tokens + 1)
+
+    def take(self, token: int) -> bool:
+        return bool(self._matcher.accept_token(token))
+
+    def give_back(self, tokens: int) -> None:
+        self._matcher.rollback(tokens)
+
+    def may_end(self) -> bool:
+        return bool(self._matcher.is_completed())
+
+    def mask(self) -> bytes:
+        self._matcher.fill_next_token_bitmask(self._mask)
+        return bytes(self._mask.numpy().tobytes())
+
+
+def _as_a_format(kind: str, text: str) -> Format:
+    match kind:
+        case "json_schema":
+            return {"type": "json_schema", "json_schema": json.loads(text)}
+        case "regex":
+            return {"type": "regex", "pattern": text}
+        case "choice":
+            texts = [{"type": "const_string", "value": it} for it in json.loads(text)]
+            return {"type": "or", "elements": texts}
+        case "lark" if MISREAD.search(text):
+            raise ValueError("xgrammar would misread an escape in it. Write `\\x20` as `\\u0020`")
+        case "lark" | "ebnf":
+            return {"type": "grammar", "syntax": kind, "grammar": text}
+    if "structures" not in (tag := json.loads(text)):
+        return xgrammar.StructuralTag.model_validate(tag).format.model_dump()
+    tags = [
+        it | {"content": {"type": "json_schema", "json_schema": it["schema"]}}
+        for it in tag["structures"]
+    ]
+    return {"type": "triggered_tags", "triggers": tag["triggers"], "tags": tags}
+
+
+def kind_of_own(grammar: str) -> str:
+    from vllm.v1.structured_output.utils import grammar_is_likely_lark
+
+    return "lark" if grammar_is_likely_lark(grammar) else "ebnf"
 
 
 def special_ids(tokenizer: Any) -> set[int]:
@@ -40,22 +129,18 @@ def special_ids(tokenizer: Any) -> set[int]:
     return {id for id, token in added.items() if token.special} | set(tokenizer.all_special_ids)
 
 
-def names_a_special_token(tag: str, tokenizer: Any) -> bool:
+def specials_named(tag: str, names: dict[int, str]) -> set[int]:
+    """Those of these special tokens whose names are in a structural tag."""
     text = json.dumps(json.loads(tag), ensure_ascii=False)
-    return any(
-        it and it in text for it in tokenizer.convert_ids_to_tokens([*special_ids(tokenizer)])
-    )
+    return {id for id, name in names.items() if name and name in text}
 
 
-def named_ids(grammar: xgrammar.Grammar) -> set[int]:
-    """Of the tokens that it asks for as such, and not as text."""
-    lists = re.findall(r"\bToken\((\d+(?:, \d+)*)\)", str(grammar))
-    return {int(id) for it in lists for id in it.split(",")}
+def special_names(tokenizer: Any) -> dict[int, str]:
+    return {id: tokenizer.convert_ids_to_tokens(id) for id in special_ids(tokenizer)}
 
 
-def mask_without(ids: set[int], vocabulary_size: int) -> Any:
-    mask = xgrammar.allocate_token_bitmask(1, vocabulary_size)[0]
-    bits = mask.numpy().view("uint8")
-    for id in (it for it in ids if it < vocabulary_size):
-        bits[id // 8] &= 255 - (1 << id % 8)
-    return mask
+def mask_of(ids: Iterable[int], tokens: int) -> Any:
+    """A bit for each of so many tokens, in words of 32, that is set for those."""
+    bits = numpy.zeros(-(-tokens // 32) * 32, bool)
+    bits[[it for it in ids if 0 <= it < tokens]] = True
+    return numpy.packbits(bits, bitorder="little").view("int32")

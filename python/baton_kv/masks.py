@@ -1,104 +1,192 @@
-"""Makes vLLM's engine hold an answer to its grammar, as Baton's gateway promises.
+"""Makes vLLM's engine hold an answer to its grammar and its budget, as Baton's gateway promises.
 
 The connector alone does not load this.
 """
 
-from typing import Any
+import logging
+from collections import deque
+from collections.abc import Callable
+from functools import cache
+from threading import Lock
+from typing import Any, NamedTuple
 
-import xgrammar
-from vllm.v1.structured_output import StructuredOutputManager
-from vllm.v1.structured_output.backend_types import StructuredOutputOptions
-from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend, XgrammarGrammar
-from vllm.v1.structured_output.utils import grammar_is_likely_lark
+import numpy
+from vllm.v1.structured_output.backend_types import StructuredOutputGrammar
+from xgrammar import TokenizerInfo
 
-from .grammars import mask_without, named_ids, names_a_special_token, narrowed, special_ids
+from .grammars import (
+    Compiler,
+    Grammar,
+    Matcher,
+    kind_of_own,
+    mask_of,
+    special_names,
+    specials_named,
+)
 from .hooks import find
-from .patterns import respelled
-from .ranges import marked
-from .reasoning import begin_grammars_as_told, follows_a_call
-from .subschemas import opened, rewritten
+from .reasoning import RULES, Reasoning, Thought
 
-# The trials' names for those of vLLM's kinds of grammar that may have patterns.
-KINDS = {"JSON": "json_schema", "REGEX": "regex", "STRUCTURAL_TAG": "structural_tag"}
-
-
-def enforce_grammars() -> None:
-    narrow_grammars()
-    rewrite_patterns_and_ranges()
-    mask_special_tokens()
-    begin_grammars_as_told()
-    end_only_where_grammars_do()
+KINDS = {"JSON": "json_schema", "REGEX": "regex", "CHOICE": "choice"}
+KINDS |= {"STRUCTURAL_TAG": "structural_tag"}
+# vLLM takes back no more tokens than it has drafted in one step.
+STATES_KEPT = 1024
 
 
-def narrow_grammars() -> None:
-    def converting(kind: str) -> None:
-        find(xgrammar.GrammarCompiler, f"compile_{kind}")
-        convert = find(xgrammar.Grammar, f"from_{kind}")
-
-        def compile(compiler: Any, *arguments: Any, **named: Any) -> Any:
-            return compiler.compile_grammar(narrowed(convert(*arguments, **named)))
-
-        setattr(xgrammar.GrammarCompiler, f"compile_{kind}", compile)
-
-    converting("json_schema")
-    converting("structural_tag")
+class State(NamedTuple):
+    # `None` once the grammar has begun.
+    thought: Thought | None
+    # How many tokens each matcher has taken. One that has refused a token is behind the others.
+    taken: tuple[int, ...]
+    has_ended: bool = False
 
 
-def rewrite_patterns_and_ranges() -> None:
-    compile = find(XgrammarBackend, "compile_grammar", "stop_token_ids")
+class Answer(StructuredOutputGrammar):
+    """All of a request's state of grammar and reasoning. Only its tokens change that."""
 
-    def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
-        is_lark = kind == StructuredOutputOptions.GRAMMAR and grammar_is_likely_lark(text)
-        name = "lark" if is_lark else KINDS.get(kind.name, "")
-        text = rewritten(name, respelled(name, text), lambda it: marked(opened(it)))
-        return compile(backend, kind, text, stop_token_ids)
+    def __init__(
+        self,
+        matchers: list[Matcher],
+        reasoning: Reasoning | None,
+        texts: list[bytes],
+        ends: set[int],
+        banned: set[int],
+    ) -> None:
+        """With no matchers, any text may follow the reasoning. `banned` tokens are no text."""
+        self._matchers, self._reasoning, self._texts = matchers, reasoning, texts
+        self._ends, self._banned = ends, banned
+        self._ends_mask = mask_of(ends, len(texts))
+        self._texts_mask = ~mask_of(banned | ends, len(texts))
+        first = State(reasoning.first_thought() if reasoning else None, (0,) * len(matchers))
+        self._states = deque([first], STATES_KEPT)
+        self._has_failed = False
 
-    XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]
+    def accept_tokens(self, request_id: str, tokens: list[int]) -> bool:
+        """vLLM fails the request if this is false."""
+        return all(self.is_terminated() or self._take(it) for it in tokens)
+
+    def validate_tokens(self, tokens: list[int]) -> list[int]:
+        count = 0
+        while count < len(tokens) and not self.is_terminated() and self._take(tokens[count]):
+            count += 1
+        self.rollback(count)
+        return tokens[:count]
+
+    def rollback(self, num_tokens: int) -> None:
+        latest = self._states[-1]
+        for _ in range(num_tokens):
+            self._states.pop()
+        for matcher, now, then in zip(self._matchers, latest.taken, self._states[-1].taken):  # noqa: B905
+            if now > then:
+                self._guarded(lambda: matcher.give_back(now - then))  # noqa: B023
+
+    def fill_bitmask(self, bitmask: Any, batch_index: int) -> None:
+        mask = self._guarded(self._mask)
+        if mask is None or not mask.any():
+            # The sampler must draw something. Whatever it is will be refused.
+            self._has_failed, mask = True, self._ends_mask
+        bitmask[batch_index].numpy()[:] = mask
+
+    def is_terminated(self) -> bool:
+        return self._states[-1].has_ended
+
+    def reset(self) -> None:
+        raise NotImplementedError("vLLM never resets a grammar")
+
+    def _guarded(self, call: Callable[[], Any]) -> Any:
+        """Returns `None` if a matcher has met one of its limits. It would then allow only the end."""
+        try:
+            return None if self._has_failed else call()
+        except ValueError as error:
+            logging.getLogger("vllm.baton").error("A grammar has failed its request: %s", error)
+            self._has_failed = True
+            return None
+
+    def _take(self, token: int) -> bool:
+        if state := self._guarded(lambda: self._after(token)):
+            self._states.append(state)
+        return bool(state)
+
+    def _after(self, token: int) -> State | None:
+        state, text = self._states[-1], self._texts[token]
+        if self._matchers and token in self._ends:
+            return state._replace(has_ended=True) if self._may_end() else None
+        if state.thought and self._reasoning:
+            if self._reasoning.forced(state.thought) not in (None, token):
+                return None
+            if self._reasoning.opens_a_call(state.thought, text) and (
+                begun := self._matched(token)
+            ):
+                return begun
+            return state._replace(thought=self._reasoning.after(state.thought, token, text))
+        return self._matched(token)
+
+    def _matched(self, token: int) -> State | None:
+        if self._matchers and token in self._banned:
+            return None
+        before, live = self._states[-1].taken, self._live()
+        taken = tuple(n + (it in live and it.take(token)) for it, n in zip(self._matchers, before))  # noqa: B905
+        return State(None, taken) if taken != before or not self._matchers else None
+
+    def _live(self) -> list[Matcher]:
+        taken = self._states[-1].taken
+        return [it for it, count in zip(self._matchers, taken, strict=True) if count == max(taken)]
+
+    def _may_end(self) -> bool:
+        """vLLM would let a turn end in its reasoning, where its grammar has yet to begin."""
+        thought = self._states[-1].thought
+        if thought and self._reasoning and (thought.has_call or self._reasoning.needs_answer):
+            return thought.has_call
+        return not self._matchers or any(it.may_end() for it in self._live())
+
+    def _mask(self) -> Any:
+        thought, words = self._states[-1].thought, len(self._ends_mask)
+        if thought and self._reasoning and (forced := self._reasoning.forced(thought)) is not None:
+            return mask_of([forced], len(self._texts))
+        if thought or not self._matchers:
+            mask = ~self._ends_mask
+        else:
+            masks = [numpy.frombuffer(it.mask(), "int32", words) for it in self._live()]
+            mask = numpy.bitwise_or.reduce(masks) & self._texts_mask
+            # The bits after the last token's stand for nothing.
+            mask[-1:].view("uint32")[0] &= 0xFFFFFFFF >> -len(self._texts) % 32
+        return mask | self._ends_mask if self._may_end() else mask
 
 
-def mask_special_tokens() -> None:
-    """xgrammar would count one as its name, such as `<|im_start|>`, but an answer leaves it out."""
-    compile = find(XgrammarBackend, "compile_grammar", "stop_token_ids")
+def enforce_grammars(manager: Any) -> None:
+    """Takes the place of vLLM's backends, in the threads where those would compile."""
+    find(manager, "_create_grammar", "request")
+    config, tokenizer, loading = manager.vllm_config, manager.tokenizer, Lock()
 
-    def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
-        grammar = compile(backend, kind, text, stop_token_ids)
+    @cache
+    def load() -> tuple[Compiler, dict[int, str]]:
+        size = config.model_config.get_vocab_size()
+        texts = TokenizerInfo.from_huggingface(tokenizer).decoded_vocab
+        spaces_max = 0 if config.structured_outputs_config.disable_any_whitespace else None
+        return Compiler((texts + [b""] * size)[:size], spaces_max), special_names(tokenizer)
+
+    def create_grammar(request: Any, *_: Any) -> Answer:
+        with loading:
+            compiler, specials = load()
+        state, params = request.structured_output_request, request.sampling_params
+        reasoning = None
+        variables = (state.reasoning_parser_kwargs or {}).get("chat_template_kwargs") or {}
+        if rules := variables.get(RULES):
+            forced_ids = getattr(config.reasoning_config, "reasoning_end_token_ids", None) or ()
+            reasoning = Reasoning(**rules, forced_ids=forced_ids)
+        ends = set(params.all_stop_token_ids or [tokenizer.eos_token_id])
+        if reasoning and reasoning.is_free:
+            return Answer([], reasoning, compiler.tokens, ends, set())
+        kind, text = _grammar_of(*state.structured_output_key)
+        matchers, _left_out, named_ids = compiler.compile(kind, text)
+        # A special token would match as its name, such as `<|im_start|>`, but an answer leaves it out.
         # The format of a tool call may name one, for its parser. A client's own tag may not.
-        is_tag = kind == StructuredOutputOptions.STRUCTURAL_TAG
-        if not (is_tag and names_a_special_token(text, backend.tokenizer)):
-            matcher = grammar.matcher
-            banned = special_ids(backend.tokenizer) - set(matcher.stop_token_ids)
-            if is_tag or kind == StructuredOutputOptions.GRAMMAR:
-                banned -= named_ids(grammar.ctx.grammar)
-            allowed = mask_without(banned, backend.vocab_size)
+        named_ids |= specials_named(text, specials) if kind == "structural_tag" else set()
+        return Answer(matchers, reasoning, compiler.tokens, ends, specials.keys() - named_ids)
 
-            def fill_bitmask(masks: Any, index: int) -> None:
-                matcher.fill_next_token_bitmask(masks, index)
-                masks[index] &= allowed
-
-            grammar.fill_bitmask = fill_bitmask
-        return grammar
-
-    XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]
+    manager._create_grammar = create_grammar
 
 
-def end_only_where_grammars_do() -> None:
-    """A grammar waits for the end of the reasoning, and vLLM would let the turn end before that."""
-    fill = find(StructuredOutputManager, "_fill_bitmasks", "batch")
-
-    def fill_bitmasks(manager: Any, batch: Any) -> None:
-        for row in batch:
-            fill(manager, [row])
-            grammar, index, has_begun, *_ = row
-            if has_begun or not isinstance(grammar, XgrammarGrammar) or grammar.is_terminated():
-                continue
-            if follows_a_call(grammar):
-                continue
-            allowed = mask_without(set(grammar.matcher.stop_token_ids), grammar.vocab_size)
-            # A grammar for calls that the model need not make allows an empty answer.
-            if not getattr(grammar, "needs_answer", False):
-                first = xgrammar.allocate_token_bitmask(1, grammar.vocab_size)
-                grammar.fill_bitmask(first, 0)
-                allowed |= first[0]
-            manager._grammar_bitmask[index] &= allowed
-
-    StructuredOutputManager._fill_bitmasks = fill_bitmasks  # type: ignore[assignment, method-assign]
+def _grammar_of(option: Any, text: str) -> Grammar:
+    if option.name == "JSON_OBJECT":
+        return "json_schema", '{"type": "object"}'
+    return KINDS.get(option.name) or kind_of_own(text), text

@@ -1,193 +1,176 @@
-"""Lets a `number` with a bound have any decimals, and an exponent.
+"""Regular expressions for the numbers that a schema allows, however they are written.
 
-xgrammar would allow six decimals and no exponent, and so cut `2.5e-7` short as `2.5`. Its rules do
-not say which bounds they came from. So a schema's number is first replaced by a mark, an `enum` that
-holds its bounds, and the mark's rule is then written here.
-
-A listed number gets a mark too, since xgrammar would allow `0.7` only as `0.69999999999999996`.
+llguidance's own allow no exponent beside a bound, and so would cut `2.5e-7` short as `2.5`.
 """
 
+import json
 import math
-import re
-import struct
-from collections.abc import Iterable
+from collections.abc import Iterator
 from decimal import Decimal
-from itertools import groupby
-from typing import Any
 
-from .lengths import Rules, written
-from .subschemas import EXCLUSIVE, Schema
+from .lark import Body, Rules, either, literal, then
+from .subschemas import Branch, values_of
 
 BOUNDS = {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+INTEGER, ZERO = "/-?(0|[1-9][0-9]*)/", r"/-?0(\.0+)?([eE][+-]?[0-9]{1,3})?/"
+POSITIVE = r"/([1-9][0-9]*(\.[0-9]+)?|0\.0*[1-9][0-9]*)([eE][+-]?[0-9]{1,3})?/"
+ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]{1,3})?/"
 
-# Any integer that no real `enum` begins with.
-MARK = -7_318_264_095_571_640_283
-MARKED = re.compile(rf'\(\("{MARK}"\) \| \("(-?\d+)"\) \| \("(-?\d+)"\)\)')
-LIST_MARK = MARK + 1
-LISTED = re.compile(rf'\(\("{LIST_MARK}"\)((?: \| \("-?\d+"\))+)\)')
-
+# A digit's place is the power of ten that it counts. With a mantissa that began at any place, a range
+# would be no regular language. These hold all 17 digits of a double on either side of the point.
+MANTISSA_PLACES = range(-17, 18)
 # A number that is not yet in its range must get there within so many decimals, so that a model
 # which wants to stop cannot be made to write digits for ever.
-DECIMALS_MAX, MANTISSA_DECIMALS_MAX = 24, 17
-# With every mantissa, a range would be no regular language. These are 0.1 to 999.9.
-MANTISSA_PLACES = range(-1, 3)
-SMALLEST, LARGEST = Decimal("1e-324"), Decimal("1e308")
-TEN = Decimal(10)
-
-# The body of a rule. One that is empty matches no text.
-Body = str
+DECIMALS_MAX = 36
+SMALLEST, LARGEST = Decimal("1e-324"), Decimal("9e308")
 
 
-def bounds_of(schema: Schema) -> tuple[float, float]:
-    """The least and the greatest double that it allows."""
+def bounds_of(branch: Branch, is_integer: bool) -> tuple[float, float]:
+    """The least and the greatest number that it allows."""
 
-    def bound(keyword: str, outwards: float) -> list[float]:
-        exclusive = schema.get(f"exclusive{keyword.title()}")
-        inner = outwards if exclusive is None else math.nextafter(exclusive, -outwards)
-        return [float(schema.get(keyword, outwards)), inner]
+    def limits(keyword: str, inwards: int) -> Iterator[float]:
+        for it in branch:
+            limit, exclusive = it.get(keyword), it.get(f"exclusive{keyword.title()}")
+            # In older drafts, it only says whether the other limit is exclusive.
+            if isinstance(exclusive, bool):
+                exclusive = limit if exclusive else None
+            if limit is not None:
+                yield inwards * math.ceil(inwards * limit) if is_integer else limit
+            if exclusive is not None and is_integer:
+                yield inwards * (math.floor(inwards * exclusive) + 1)
+            elif exclusive is not None:
+                yield math.nextafter(exclusive, inwards * math.inf)
 
-    return max(bound("minimum", -math.inf)), min(bound("maximum", math.inf))
-
-
-def marked(schema: Schema) -> Schema:
-    values = [schema["const"]] if "const" in schema else schema.get("enum")
-    if isinstance(values, list) and "$ref" not in schema and float in map(type, values):
-        return _listed(values)
-    types = schema.get("type")
-    types = types if isinstance(types, list) else [types]
-    if "number" not in types or not schema.keys() & BOUNDS or schema.keys() & EXCLUSIVE:
-        return schema
-    bits = struct.unpack("2q", struct.pack("2d", *bounds_of(schema)))
-    mark = {"type": "number", "enum": [MARK, *bits]}
-    others = [it for it in types if it not in ("number", "integer")]
-    return schema | ({"anyOf": [mark, schema | {"type": others}]} if others else mark)
+    low = max(limits("minimum", 1), default=-math.inf)
+    return low, min(limits("maximum", -1), default=math.inf)
 
 
-def _listed(values: list[Any]) -> Schema:
-    def is_double(value: Any) -> bool:
-        return type(value) in (int, float) and float(value) == value
-
-    bits = {struct.unpack("q", struct.pack("d", it))[0] for it in values if is_double(it)}
-    mark = {"type": "number", "enum": [LIST_MARK, *sorted(bits)]}
-    others = [it for it in values if not is_double(it)]
-    return {"anyOf": [mark, {"enum": others}]} if others else mark
-
-
-def with_ranges(rules: str) -> str:
-    added: Rules = {}
-
-    def replace(mark: re.Match[str]) -> str:
-        name = f"basic_number_from_{mark[1]}_to_{mark[2]}"
-        if name not in added:
-            added[name] = _range(*struct.unpack("2d", struct.pack("2q", *map(int, mark.groups()))))
-        return name
-
-    def spelled(mark: re.Match[str]) -> str:
-        bits = [*map(int, re.findall(r"-?\d+", mark[1]))]
-        doubles = struct.unpack(f"{len(bits)}d", struct.pack(f"{len(bits)}q", *bits))
-        numbers = [Decimal(repr(it)) for it in doubles]
-        # All or none, or `1e-` could go on only to another number. None if they are all short,
-        # or a model that began `7` would be forced on to `7e-1`.
-        has_exponents = any(abs(it.adjusted()) > 2 for it in numbers)
-        return _either(_spellings(it, has_exponents) for it in numbers)
-
-    return LISTED.sub(spelled, MARKED.sub(replace, rules)) + written(added)
+def numbers(rules: Rules, branch: Branch, is_integer: bool) -> Body:
+    low, high = bounds_of(branch, is_integer)
+    if (low, high) == (-math.inf, math.inf):
+        body = INTEGER if is_integer else ANY_NUMBER
+    else:
+        positive = _magnitudes(rules, low, high, is_integer)
+        negative = then('"-"', _magnitudes(rules, -high, -low, is_integer))
+        body = either([('"0"' if is_integer else ZERO) * (low <= 0 <= high), positive, negative])
+    for factor in values_of(branch, "multipleOf"):
+        if body and is_integer and type(factor) is int and 0 < factor <= 1000:
+            multiples = json.dumps({"type": "integer", "minimum": 0, "multipleOf": factor})
+            body = f'({body} & ("-"? %regex {multiples}))'
+        else:
+            rules.left_out.add("multipleOf")
+    return rules.terminal(body)
 
 
-def _spellings(number: Decimal, has_exponents: bool) -> Body:
-    """With a few zeros after its last digit or none, and with an exponent or none."""
+def listed_numbers(values: list[float], is_integer: bool) -> Body:
+    """Each with a few zeros after its last digit or none. Integers alone are written as integers."""
+    if is_integer or float not in map(type, values):
+        return either(literal(str(int(it))) for it in values)
+    exact = [Decimal(repr(it)) for it in values]
+    # All have an exponent or none, or `1e-` could go on only to another number. None if they are
+    # all short, or a model that began `7` would be forced on to `7e-1`.
+    has_exponents = any(abs(it.adjusted()) > 2 for it in exact)
 
-    def padded(exact: Decimal) -> Body:
-        digits = f"{exact.normalize():f}"
-        return f'"{digits}" ' + ('"0"{0, 3}' if "." in digits else '("." "0"{1, 3})?')
+    def padded(number: Decimal) -> str:
+        digits = f"{number.normalize():f}"
+        return digits.replace(".", r"\.") + ("0{0,3}" if "." in digits else r"(\.0{1,3})?")
 
-    power = number.adjusted() if number else 0
-    sign = '"-"' if power < 0 else '"+"?'
-    ways = [padded(number)] * (abs(power) <= DECIMALS_MAX)
-    if has_exponents:
-        ways.append(f'{padded(number.scaleb(-power))} [eE] {sign} "0"? "{abs(power)}"')
-    return _either(ways)
+    def spellings(number: Decimal) -> Body:
+        power = number.adjusted() if number else 0
+        scaled = (
+            f"/{padded(number.scaleb(-power))}[eE]{'-' if power < 0 else '[+]?'}0?{abs(power)}/"
+        )
+        return either([f"/{padded(number)}/", scaled * has_exponents])
 
-
-def _range(low: float, high: float) -> Body:
-    return _either([_unsigned(max(low, 0), high), _then('"-"', _unsigned(max(-high, 0), -low))])
+    return either(map(spellings, exact))
 
 
-def _unsigned(least: float, most: float) -> Body:
-    if least > most:
+def _magnitudes(rules: Rules, least: float, most: float, is_integer: bool) -> Body:
+    """The positive numbers in that range."""
+    if most <= 0 or least > most:
         return ""
+    if least <= 0 and most == math.inf:
+        return "/[1-9][0-9]*/" if is_integer else POSITIVE
     # A text between the shortest texts of two doubles is read as a double between them.
-    low = Decimal(repr(least))
-    high = max(low, LARGEST) if most == math.inf else Decimal(repr(most))
-    first, last = (max(it, Decimal(1)).adjusted() for it in (low, high))
-    ways = [_digits(max(low, TEN**it * (it > 0)), high, it, -1) for it in sorted({first, last})]
-    if last > first + 1:
-        longest = "" if most == math.inf else last - 1
-        ways.append(f"[1-9] [0-9]{{{first + 1},{longest}}} {_any('[0-9]', -1, -1)}")
-    if low == 0:
-        ways.append('"0" ("." "0"+)? [eE] [+\\-]? [0-9]{1,3}')
-    if high > 0:
-        ways += [_with_exponent(max(low, SMALLEST), high, it) for it in MANTISSA_PLACES]
-    return _either(ways)
+    low = max(Decimal(repr(least)), Decimal(1) if is_integer else SMALLEST)
+    high = min(Decimal(repr(most)), LARGEST)
+    first, last = low.adjusted(), high.adjusted()
+    # Each band has the places where a number's first digit may be, and what its digits must match.
+    at_least = [_digits_from(low)] if least > 0 else []
+    at_most = [_digits_to(high)] if most < math.inf else []
+    bands = [(first, last, at_least + at_most)]
+    if first < last:
+        bands = [(first, first, at_least)] * len(at_least) + [(last, last, at_most)] * len(at_most)
+        bands += [(first + len(at_least), last - len(at_most), [])]
+
+    def band(lowest: int, highest: int, digits: list[Body]) -> Body:
+        shape = (
+            _plain(lowest, highest, "")
+            if is_integer
+            else rules.once(_scaled, rules, lowest, highest)
+        )
+        return shape and f"({' & '.join([shape, *digits])})"
+
+    return either(band(*it) for it in bands if it[0] <= it[1])
 
 
-def _with_exponent(low: Decimal, high: Decimal, place: int) -> Body:
-    """The numbers whose mantissa begins with the digit that counts `10**place`."""
-
-    def mantissas(low: Decimal, high: Decimal, decimals_max: int) -> Body:
-        digits = _digits(max(low, TEN**place), high, place, decimals_max)
-        return _then('"0"', digits) if place < 0 else digits
-
-    def exponents(least: int, most: int) -> Body:
-        def integers(least: int, most: int) -> Body:
-            return _either(_digits(Decimal(least), Decimal(most), it, 0) for it in range(3))
-
-        signed = [_then('"+"?', integers(least, most)), _then('"-"', integers(-most, -least))]
-        return _then("[eE]", _either(signed))
-
-    first, last = low.adjusted() - place, high.adjusted() - place
-    ways = [
-        _then(mantissas(low / TEN**it, high / TEN**it, MANTISSA_DECIMALS_MAX), exponents(it, it))
-        for it in sorted({first, last})
-    ]
-    # One that is itself in the range can stop anywhere, so it needs no limit.
-    every = [mantissas(SMALLEST, LARGEST, MANTISSA_DECIMALS_MAX), mantissas(low, high, -1)]
-    return _either([*ways, _then(_either(every), exponents(first + 1, last - 1))])
+def _plain(lowest: int, highest: int, fraction: str) -> Body:
+    """Numbers with no exponent, whose first digit is at one of those places."""
+    whole = f"/[1-9][0-9]{{{max(lowest, 0)},{highest}}}{fraction}/" if highest >= 0 else ""
+    zeros = range(max(-highest, 1) - 1, min(-lowest, DECIMALS_MAX))
+    rest = "[0-9]*" if "+" in fraction else "[0-9]{0,17}"
+    return either([whole, rf"/0\.0{{{zeros[0]},{zeros[-1]}}}[1-9]{rest}/" if zeros else ""])
 
 
-def _digits(low: Decimal, high: Decimal, place: int, decimals_max: int) -> Body:
-    """The digits from the one that counts `10**place` onwards, which add up to a value in that range.
-
-    A negative `decimals_max` is no limit.
-    """
-    unit = TEN**place
-    if low > high or high < 0 or low >= 10 * unit:
-        return ""
-    if -place > (DECIMALS_MAX if decimals_max < 0 else decimals_max):
-        return '""' * (low <= 0)
-    if low <= 0 and (high == 0 or high >= 10 * unit):
-        return _any("[0-9]" if high else "[0]", place, decimals_max)
-    rests = [
-        _digits(low - it * unit, high - it * unit, place - 1, decimals_max) for it in range(10)
-    ]
-    ways, point = ['""'] * (place < 0 and low <= 0), '"." ' * (place == -1)
-    for rest, digits in groupby(range(10), rests.__getitem__):
-        ways.append(_then(f"{point}[{''.join(map(str, digits))}]", rest))
-    return _either(ways)
+def _scaled(rules: Rules, lowest: int, highest: int) -> Body:
+    """Numbers whose first digit counts for one of those places, once any exponent is applied."""
+    ways = [_plain(lowest, highest, r"(\.[0-9]+)?")]
+    for place in MANTISSA_PLACES:
+        mantissa = rules.terminal(_plain(place, place, rf"(\.[0-9]{{1,{DECIMALS_MAX}}})?"))
+        # A number that is too small for a double is read as zero, which is in such a band's range.
+        least = -999 if lowest == SMALLEST.adjusted() and highest > lowest else lowest - place
+        ways.append(f"{mantissa} {rules.once(_exponents, least, highest - place)}")
+    return either(ways)
 
 
-def _any(digit: str, place: int, decimals_max: int) -> Body:
-    most = "" if decimals_max < 0 else decimals_max + min(place + 1, 0)
-    if place < -1:
-        return f"{digit}{{0,{most}}}"
-    whole = f"{digit}{{{place + 1}}}" if place >= 0 else '""'
-    return whole + f' ("." {digit}{{1,{most}}})?' * (decimals_max != 0)
+def _exponents(least: int, most: int) -> Body:
+    def unsigned(least: int, most: int) -> Body:
+        ways = "|".join(_integers(max(least, 0), most))
+        return ways and f"/0?({ways})/"
+
+    signed = [then('"+"?', unsigned(least, most)), then('"-"', unsigned(-most, -least))]
+    return then("/[eE]/", either(signed))
 
 
-def _either(ways: Iterable[Body]) -> Body:
-    some = [*filter(None, ways)]
-    return f"({' | '.join(some)})" if len(some) > 1 else "".join(some)
+def _integers(least: int, most: int) -> Iterator[str]:
+    """Patterns for those integers. Each has fixed digits, one digit's range, and then any digits."""
+    while least <= most:
+        free = 0
+        while least and least % 10 ** (free + 1) == 0 and least + 10 ** (free + 1) - 1 <= most:
+            free += 1
+        fixed, digit = divmod(least // 10**free, 10)
+        count = min(10 - digit, (most + 1 - least) // 10**free)
+        yield f"{fixed or ''}[{digit}-{digit + count - 1}]" + "[0-9]" * free
+        least += count * 10**free
 
 
-def _then(*parts: Body) -> Body:
-    return " ".join(parts) if all(parts) else ""
+def _digits_from(bound: Decimal) -> Body:
+    """Texts whose significant digits, wherever their point is, count for no less than the bound's."""
+    rest = "[0-9.]*"
+    for digit in reversed(_significant(bound)):
+        rest = rf"\.?({digit}{rest}" + f"|[{digit + 1}-9][0-9.]*" * (digit < 9) + ")"
+    return rf"/(0\.0*)?{rest}([eE].*)?/"
+
+
+def _digits_to(bound: Decimal) -> Body:
+    """Likewise, for no more."""
+    digits, rest = _significant(bound), "[0.]*"
+    for index, digit in reversed([*enumerate(digits)]):
+        smallest = 0 if index else 1
+        less = f"|[{smallest}-{digit - 1}][0-9.]*" * (digit > smallest)
+        rest = rf"(\.?({digit}{rest}{less}))" + "?" * bool(index)
+    return rf"/(0\.0*)?{rest}([eE].*)?/"
+
+
+def _significant(number: Decimal) -> list[int]:
+    return [*map(int, "".join(map(str, number.as_tuple().digits)).strip("0"))]

@@ -11,11 +11,10 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
 from .clock import CLOCK, Clock
-from .grammars import names_a_special_token, special_ids
+from .grammars import MISPRINTED, Grammar, kind_of_own, special_ids, special_names, specials_named
 from .hooks import find
-from .patterns import is_misread
 from .segments import OWNER
-from .trials import Grammar, Trials, Unfit, Untried
+from .trials import Trials, Unfit, Untried
 
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"bad_words":']
@@ -42,6 +41,15 @@ def overlook_earlier_reasoning() -> None:
     ChatCompletionRequest.resolve_reasoning_ended = resolve_reasoning_ended  # type: ignore[assignment, method-assign]
 
 
+@cache
+def leave_grammars_to_trials() -> None:
+    """vLLM would refuse what xgrammar cannot enforce, and would convert each on the loop that sends tokens."""
+    from vllm.v1.structured_output import backend_xgrammar
+
+    find(backend_xgrammar, "validate_xgrammar_grammar", "sampling_params")
+    backend_xgrammar.validate_xgrammar_grammar = lambda sampling_params: None
+
+
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
     tenant, salt = _query(scope, "tenant"), _query(scope, "salt")
     body, field = await Request(scope, receive).body(), None
@@ -66,13 +74,14 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             if _forces_a_call(request) and not is_for_content:
                 raise Unfit("`tool_choice` makes a grammar too, and vLLM would obey only one")
             tried.append(grammar := _grammar(outputs))
-            await trials.run_once(tenant, salt, grammar)
-            is_tag = grammar[0] == "structural_tag"
-            if is_tag and names_a_special_token(grammar[1], renderer.renderer.get_tokenizer()):
+            kind, text = grammar
+            await trials.run_once(tenant, salt, (kind.replace("structural_tag", "own_tag"), text))
+            tokenizer = renderer.renderer.get_tokenizer()
+            if kind == "structural_tag" and specials_named(text, special_names(tokenizer)):
                 raise Unfit("it names a special token, which an answer's text leaves out")
-            # vLLM converts it as it is written, to put it beside the tools' grammar.
-            if grammar[0] == "lark" and "tools" in request and is_misread(grammar[1]):
-                raise Unfit("beside `tools`, vLLM would misread its escapes. Write it as EBNF")
+            # vLLM prints it as EBNF, to put it beside the tools' grammar.
+            if kind == "lark" and "tools" in request and MISPRINTED.search(text):
+                raise Unfit("beside `tools`, vLLM would misread its letters. Write it as EBNF")
         # Any grammar that vLLM adds is theirs.
         field = "tools"
         clock = Clock(_query(scope, "time"))
@@ -82,8 +91,8 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
         finally:
             OWNER.reset(outer)
             CLOCK.reset(outer_clock)
-        if answer.status_code == 200 and b'"structured_outputs":{' in (text := bytes(answer.body)):
-            rendered = json.loads(text)
+        if answer.status_code == 200 and b'"structured_outputs":{' in bytes(answer.body):
+            rendered = json.loads(bytes(answer.body))
             for it in rendered if isinstance(rendered, list) else [rendered]:
                 outputs = it["sampling_params"].get("structured_outputs")
                 if outputs and (rival := next(filter(request.get, RIVALS), None)):
@@ -138,8 +147,6 @@ def _asked_for(request: dict[str, Any]) -> Iterator[tuple[str, dict[str, Any]]]:
 
 
 def _grammar(outputs: dict[str, Any]) -> Grammar:
-    from vllm.v1.structured_output.utils import choice_as_grammar, grammar_is_likely_lark
-
     kinds = "json", "json_object", "regex", "choice", "grammar", "structural_tag"
     match [(kind, outputs[kind]) for kind in kinds if outputs.get(kind) is not None]:
         case [("json", schema)]:
@@ -147,9 +154,9 @@ def _grammar(outputs: dict[str, Any]) -> Grammar:
         case [("json_object", _)]:
             return "json_schema", '{"type": "object"}'
         case [("choice", choices)]:
-            return "ebnf", choice_as_grammar(choices)
+            return "choice", json.dumps(choices)
         case [("grammar", text)]:
-            return "lark" if grammar_is_likely_lark(text) else "ebnf", text
+            return kind_of_own(text), text
         case [(kind, text)]:
             return kind, text
     raise Unfit("it must have exactly one kind of constraint")

@@ -2,21 +2,23 @@
 
 import json
 import random
+import re
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-import xgrammar
 from clients import Json
 from jsonschema import Draft202012Validator, FormatChecker
-from test_grammars import COMPILER, INTEGER, STRING, allows
+from matching import COMPILER, INTEGER, STRING, TOKENS, in_style, judge_of_tag, random_answer
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.tool_parsers import ToolParserManager
 from vllm.tool_parsers.structural_tag_registry import get_model_structural_tag
 
-from baton_kv import schemas
-from baton_kv.grammars import narrowed
-
+FORMATS = "date time date-time duration email hostname ipv4 ipv6 uuid uri uri-reference".split()
+FORMATS += ["uri-template"]
+WEIGHTS = [20 if it in b' \n\t<"' else int(it >= 32) for it in range(256)]
+WEIGHTS += [0] * (len(TOKENS) - 256)
 PARSERS = "qwen3_coder step3p5 mimo minimax_m2 glm47 deepseek_v32 deepseek_v4 deepseek_v41".split()
 PARSERS += "hermes longcat kimi_k2 deepseek_v3 deepseek_v31".split()
 NULL = {"type": "null"}
@@ -25,7 +27,7 @@ KEPT = [
     STRING | {"enum": ["red", " blue", "\n1\n"]},
     STRING | {"format": "ipv4"},
     STRING | {"minLength": 2, "maxLength": 3},
-    STRING | {"pattern": r"^\s[a-z]\S.$"},
+    STRING | {"pattern": r"^[ \n][a-z]\S.$"},
     {"const": "a"},
     {"$ref": "#/$defs/colour"},
     {"anyOf": [STRING | {"maxLength": 1}, NULL]},
@@ -33,15 +35,18 @@ KEPT = [
     {"type": ["boolean", "null"]},
     INTEGER | {"minimum": 3, "maximum": 9},
     {"type": "array", "items": {"$ref": "#/$defs/box"}, "maxItems": 1},
+    {"$ref": "#/$defs/count"},
+    {"anyOf": [{"$ref": "#/$defs/box"}, NULL]},
+    {"const": 1},
+    {"enum": [1, "2"]},
+    {"type": ["string", "null"], "enum": ["null"]},
+    {"type": ["string", "integer"], "enum": ["1"]},
 ]
 # How each style writes a string.
 TAGS = {
     "qwen_xml": ("<parameter=x>", "</parameter>"),
     "minimax_xml": ('<parameter name="x">', "</parameter>"),
-    "minimax_m3_xml": ("]<]minimax[>[<x>", "]<]minimax[>[</x>"),
     "glm_xml": ("<arg_key>x</arg_key><arg_value>", "</arg_value>"),
-    "cohere_xml": ('<cofl:value name="x" type="raw">', "</cofl:value>"),
-    "kimi_k3_xml": ('<|open|>argument key="x" type="string"<|sep|>', "<|close|>argument<|sep|>"),
     "deepseek_xml": ('<｜DSML｜parameter name="x" string="true">', "</｜DSML｜parameter>"),
     "deepseek_v4_1_xml": ('<｜DSML｜ parameter name="x" string="true">', "</｜DSML｜ parameter>"),
 }
@@ -52,46 +57,47 @@ def taking(argument: Json) -> Json:
     return rules | {"$defs": DEFINITIONS}
 
 
-def written_as(style: str, rules: Json) -> xgrammar.Grammar:
-    schemas.check(rules, style)
-    call = {"type": "json_schema", "style": style, "json_schema": rules}
-    return xgrammar.Grammar.from_structural_tag({"type": "structural_tag", "format": call})
+def written_as(style: str, rules: Json) -> Callable[[str], bool]:
+    return judge_of_tag(in_style(style, rules))
 
 
-def forced_call(name: str, rules: Json) -> xgrammar.Grammar:
+def forced_call(name: str, rules: Json) -> Callable[[str], bool]:
+    return judge_of_tag(tag_of_call(name, rules))
+
+
+def tag_of_call(name: str, rules: Json) -> str:
     tool = {"type": "function", "function": {"name": "w", "parameters": rules, "strict": True}}
     chosen = {"type": "function", "function": {"name": "w"}}
     request = ChatCompletionRequest(messages=[], tools=[tool], tool_choice=chosen)
     model = ToolParserManager.get_tool_parser(name).structural_tag_model
     tag = get_model_structural_tag(model, request.tools, request.tool_choice, reasoning=False)
-    return xgrammar.Grammar.from_structural_tag(tag)
+    return str(tag.model_dump_json())
 
 
 def parsed(name: str, rules: Json, texts: list[str], is_strict: bool = False) -> list[Json]:
-    """By the gateway's parser."""
     tools = [{"name": "w", "parameters": rules, "strict": is_strict}]
-    lines = "".join(json.dumps({"calls": name, "tools": tools, "text": it}) + "\n" for it in texts)
+    return run_parser([{"calls": name, "tools": tools, "text": it} for it in texts])
+
+
+def run_parser(requests: list[Json]) -> list[Json]:
+    """The gateway's."""
+    lines = "".join(json.dumps(it) + "\n" for it in requests)
     command = "cargo run --quiet --profile test --package baton-parser --example parse".split()
     output = subprocess.check_output(command, input=lines.encode(), cwd=Path(__file__).parent)
     return [json.loads(it) for it in output.splitlines()]
 
 
-def random_call(rng: random.Random, grammar: xgrammar.CompiledGrammar) -> str | None:
-    matcher, text = xgrammar.GrammarMatcher(grammar), ""
-    for _ in range(400):
-        if matcher.accept_token(0):
-            return text
-        letters = [*map(chr, range(32, 127)), *"｜▁", *" \n\t<" * 20]
-        rng.shuffle(letters)
-        text += next(filter(matcher.accept_string, letters))
-    return None
+def random_calls(rng: random.Random, name: str, rules: Json, count: int) -> list[str]:
+    [matcher] = COMPILER.compile("structural_tag", tag_of_call(name, rules)).matchers
+    return list(filter(None, (random_answer(rng, matcher, WEIGHTS, 600) for _ in range(count))))
 
 
-@pytest.mark.parametrize("format", schemas.ENFORCED_FORMATS)
+@pytest.mark.parametrize("format", FORMATS)
 def test_the_gateway_accepts_what_the_grammar_of_a_format_allows(format: str) -> None:
-    rng, rules = random.Random(0), taking(STRING | {"format": format})
-    compiled = COMPILER.compile_grammar(narrowed(forced_call("qwen3_coder", rules)))
-    texts = list(filter(None, (random_call(rng, compiled) for _ in range(100))))
+    """Only the gateway knows the lengths that DNS allows, and when a leap second may be."""
+    rules = taking(STRING | {"format": format})
+    texts = random_calls(random.Random(0), "qwen3_coder", rules, 100)
+    texts = [it for it in texts if not re.search(r":60[.zZ+-]|[^.@\n]{64}|.{65}@|.{254}", it)]
     assert len(texts) > 20
     answers = zip(texts, parsed("qwen3_coder", rules, texts, is_strict=True), strict=True)
     assert not [text for text, answer in answers if answer["error"]]
@@ -101,9 +107,7 @@ def test_the_gateway_accepts_what_the_grammar_of_a_format_allows(format: str) ->
 def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
     rng = random.Random(0)
     for rules in map(taking, KEPT):
-        schemas.check(rules, "qwen_xml")
-        compiled = COMPILER.compile_grammar(narrowed(forced_call(name, rules)))
-        texts = list(filter(None, (random_call(rng, compiled) for _ in range(20))))
+        texts = random_calls(rng, name, rules, 20)
         assert texts, rules
         validator = Draft202012Validator(rules, format_checker=FormatChecker())
         for text, answer in zip(texts, parsed(name, rules, texts), strict=True):
@@ -116,41 +120,40 @@ def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
 def test_a_string_is_all_that_stands_between_its_tags(style: str) -> None:
     begin, end = TAGS[style]
     cases = [({"enum": ["a"]}, ["a"], [" a", "a\n"])]
-    # xgrammar refuses the rest in that style.
-    if style != "minimax_m3_xml":
-        cases += [
-            ({"pattern": r"^\S$"}, "aé中", " \xa0\u2003\u2028\u3000\ufeff"),
-            ({"pattern": r"^[^@\s]$"}, "aé中", "@ \u2003"),
-            ({"pattern": "^.$"}, "a中 \u2003", "\n\r\u2028"),
-            ({"pattern": r"^[<>][\s\S]$"}, ["<\n", ">\u2003"], ["a\n"]),
-            ({"minLength": 2}, ["a\n"], ["a", f"a{end}"]),
-        ]
+    cases += [
+        ({"pattern": r"^\S$"}, "aé中", " \xa0\u2003\u2028\u3000\ufeff"),
+        ({"pattern": r"^[^@\s]$"}, "aé中", "@ \u2003"),
+        ({"pattern": "^.$"}, "a中 \u2003", "\n\r\u2028"),
+        ({"pattern": r"^[<>][\s\S]$"}, ["<\n", ">\u2003"], ["a\n"]),
+        ({"minLength": 2}, ["a\n"], ["a", f"a{end}"]),
+    ]
     for limits, right, wrong in cases:
-        grammar = written_as(style, taking(STRING | limits))
+        allows = written_as(style, taking(STRING | limits))
         for value in [*right, *wrong]:
-            assert allows(grammar, begin + value + end) == (value in right), (limits, value)
+            assert allows(begin + value + end) == (value in right), (limits, value)
 
 
 @pytest.mark.parametrize("style", ["qwen_xml", "minimax_xml", "glm_xml", "deepseek_xml"])
 def test_a_string_with_a_length_may_have_any_tag_but_its_last(style: str) -> None:
     begin, end = TAGS[style]
     for limits in [{"minLength": 1}, {"maxLength": 30}, {"maxLength": 500}]:
-        grammar = written_as(style, taking(STRING | limits))
+        allows = written_as(style, taking(STRING | limits))
         for value in ["a < b", "<p></p>", "<<", end[:-1], f"a{end}", f"<{end}"]:
-            assert allows(grammar, begin + value + end) == (end not in value), (limits, value)
+            assert allows(begin + value + end) == (end not in value), (limits, value)
+    allows = written_as(style, taking(STRING | {"maxLength": 3000}))
+    assert allows(f"{begin}a{end}\n{begin.replace('x', 'y')}a{end}")
     nested = written_as(style, taking({"type": "array", "items": STRING | {"minLength": 1}}))
-    assert allows(nested, begin.replace("true", "false") + '["<p>"]' + end)
+    assert nested(begin.replace("true", "false") + '["<p>"]' + end)
 
 
 @pytest.mark.parametrize("style", ["qwen_xml", "minimax_xml", "glm_xml", "deepseek_xml"])
 def test_a_string_with_a_pattern_may_have_a_less_than_sign_between_tags(style: str) -> None:
     begin, end = TAGS[style]
     for pattern in ["^.+$", "^.*$", "^[^@]*$", r"^(\S| )+$", "^.{1,30}$"]:
-        grammar = written_as(style, taking(STRING | {"pattern": pattern}))
+        allows = written_as(style, taking(STRING | {"pattern": pattern}))
         for value in ["a < b", "<p></p>", "<<", end[:-1]]:
-            assert allows(grammar, begin + value + end), (pattern, value)
-        if "(" not in pattern and "{" not in pattern:
-            assert not any(allows(grammar, begin + it + end * 2) for it in ["", "a", "<"]), pattern
+            assert allows(begin + value + end), (pattern, value)
+        assert not any(allows(begin + it + end * 2) for it in ["", "a", "<"]), pattern
 
 
 @pytest.mark.parametrize("style", ["qwen_xml", "minimax_xml", "glm_xml", "deepseek_xml"])
@@ -158,33 +161,32 @@ def test_a_loose_tools_argument_may_have_any_name_that_its_tag_can_hold(style: s
     begin, end = TAGS[style]
     for name in ["-i", "dry-run", "é", "a<b"]:
         call = begin.replace("x", name) + "a" + end
-        assert allows(written_as(style, True), call) == (name != "a<b"), name
+        assert written_as(style, True)(call) == (name != "a<b"), name
 
 
 @pytest.mark.parametrize(
     "rules",
     [
-        taking({"$ref": "#/$defs/box"}),
-        taking({"anyOf": [{"$ref": "#/$defs/box"}, NULL]}),
-        taking({"type": "array", "items": {"$ref": "#/$defs/count"}}),
-        taking({"const": 1}),
-        taking({"enum": [1, "2"]}),
-        taking({"anyOf": [STRING, INTEGER | {"minimum": 3}]}),
-        taking({"type": ["string", "null"], "enum": ["null"]}),
-        taking({"type": ["string", "integer"], "enum": ["1"]}),
         taking({"enum": ["a", "a</parameter>b"]}),
         *({"type": "object", "properties": {it: STRING}} for it in ("a>b", " a", 'a"')),
-        {"anyOf": [taking(INTEGER)]},
-        {"type": "object", "additionalProperties": INTEGER},
-        {"type": "object", "patternProperties": {"^.+$": STRING}},
     ],
     ids=json.dumps,
 )
 def test_an_argument_that_its_parser_would_misread_is_refused(rules: Json) -> None:
-    schemas.check(rules)
+    written_as("json", rules)
     with pytest.raises(ValueError, match="this model's calls"):
-        schemas.check(rules, "qwen_xml")
+        written_as("qwen_xml", rules)
 
 
-def test_a_listed_string_that_no_other_type_fits_is_kept() -> None:
-    schemas.check(taking({"type": ["string", "null"], "enum": ["a", "1", "<b>"]}), "qwen_xml")
+@pytest.mark.parametrize(
+    "rules",
+    [
+        {"anyOf": [taking(INTEGER)]},
+        {"type": "object", "additionalProperties": INTEGER},
+        {"type": "object", "patternProperties": {"^.+$": INTEGER}},
+    ],
+    ids=json.dumps,
+)
+def test_an_argument_keeps_its_type_wherever_that_stands(rules: Json) -> None:
+    allows = written_as("qwen_xml", rules)
+    assert allows("<parameter=x>1</parameter>") and not allows("<parameter=x>a</parameter>")

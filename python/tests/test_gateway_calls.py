@@ -147,10 +147,10 @@ def test_each_choice_has_calls_with_ids_of_its_own(fleet: Fleet) -> None:
 def test_a_call_that_fails_its_check_is_an_error(fleet: Fleet) -> None:
     api = fleet.gateways[0].api
     stream = Stream(asking("mistake")).read(api)
-    assert (stream.status, stream.error, stream.finish_reason) == (200, "invalid_request", None)
+    assert (stream.status, stream.error, stream.finish_reason) == (200, "invalid_answer", None)
     assert stream.tool_calls == [{"name": "edit", "arguments": '{"code": "a", "line": '}]
     whole = HTTP.post(f"{api}/v1/chat/completions", json=asking("mistake"))
-    assert whole.status_code == 400 and "`line` is not of the type" in whole.text
+    assert whole.status_code == 500 and "`line` is not of the type" in whole.text
 
 
 def test_a_stream_whose_reasoning_is_hidden_is_never_silent(fleet: Fleet) -> None:

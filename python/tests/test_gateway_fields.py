@@ -8,9 +8,9 @@ from typing import Any, get_args
 
 import httpx
 import pytest
-from clients import Json, ask, chat
+from clients import Json
 from fleet import HTTP, MODEL, Metrics, Vllm, wait_until
-from gateway import CITY, Fleet, behind_gateways, engine, plainly
+from gateway import CITY, Fleet, behind_gateways, engine
 from transformers import AutoTokenizer
 
 CHAT, COMPLETIONS, RESPONSES = "/v1/chat/completions", "/v1/completions", "/v1/responses"
@@ -175,11 +175,11 @@ def test_a_schemas_fields_keep_their_order(fleet: Fleet, plain: Vllm) -> None:
     assert re.match(r'{\s*"working"', assert_as_plain(fleet, plain, CHAT, options))
 
 
-@pytest.mark.parametrize("rules", [{"multipleOf": 7}, {"not": {"const": 1}}])
+@pytest.mark.parametrize("rules", [{"format": "iri"}, {"pattern": "(?!a)"}], ids=min)
 def test_a_schema_that_cannot_be_enforced_is_refused_wherever_it_is(
     fleet: Fleet, rules: Json
 ) -> None:
-    schema = {"type": "object", "properties": {"a": {"type": "integer"} | rules}}
+    schema = {"type": "object", "properties": {"a": {"type": "string"} | rules}}
     text = {"text": {"format": {"type": "json_schema", "name": "s", "schema": schema}}}
     for route, fields in [
         (CHAT, formatted(schema)),
@@ -187,7 +187,33 @@ def test_a_schema_that_cannot_be_enforced_is_refused_wherever_it_is(
         (COMPLETIONS, {"structured_outputs": {"json": json.dumps(schema)}}),
         (RESPONSES, text),
     ]:
-        assert f"`{next(iter(rules))}` cannot be enforced" in refusal(fleet, route, fields)
+        assert "cannot be enforced" in refusal(fleet, route, fields)
+
+
+def test_an_answer_that_breaks_a_rule_which_no_grammar_holds_is_a_500(fleet: Fleet) -> None:
+    never = {"type": "object", "properties": {"a": {"const": 1}}, "required": ["a"]}
+    never |= {"additionalProperties": False, "not": {"required": ["a"]}}
+    strict = tool(never) | {"tool_choice": "required", "parallel_tool_calls": False}
+    strict["tools"][0]["function"]["strict"] = True
+    for fields in [formatted(never), strict]:
+        response = post(fleet, CHAT, fields | {"max_tokens": 60})
+        assert (response.status_code, response.json()["error"]["code"]) == (500, "invalid_answer")
+
+
+def test_a_number_is_held_to_its_bounds_whatever_the_model_would_write(fleet: Fleet) -> None:
+    [nine] = AutoTokenizer.from_pretrained(MODEL).encode("9")
+    rules = {"type": "number", "minimum": 0.25, "maximum": 0.5}
+    fields = formatted(rules) | {"logit_bias": {nine: 100}, "max_tokens": 80}
+    assert 0.25 <= json.loads(text_of(post(fleet, CHAT, fields))) <= 0.5
+
+
+def test_a_matcher_that_meets_a_limit_ends_no_answer_as_a_success(fleet: Fleet) -> None:
+    [letter] = AutoTokenizer.from_pretrained(MODEL).encode(" a")
+    format = {"type": "regex", "pattern": " a(.*[aeio].{12}){300}"}
+    fields = {"response_format": {"type": "structural_tag", "format": format}}
+    response = post(fleet, CHAT, fields | {"logit_bias": {letter: 100}, "max_tokens": 200})
+    assert response.status_code >= 500, response.text
+    post(fleet, CHAT, formatted(CITY)).raise_for_status()
 
 
 @pytest.mark.parametrize("token", ["\t", "<|im_start|>"])
@@ -201,8 +227,10 @@ def test_a_string_keeps_to_its_schema_whatever_the_model_would_write(
 
 
 def test_a_decode_keeps_to_one_grammar_backend(fleet: Fleet) -> None:
-    body = plainly(chat("Hi", **formatted({"type": "integer", "multipleOf": 7})))
-    assert "not supported by xgrammar" in ask(fleet.engines[1], body).error
+    """xgrammar lacks `multipleOf`, so vLLM would choose another backend for it."""
+    rules = {"type": "integer", "multipleOf": 7, "minimum": 1, "maximum": 99}
+    assert int(text_of(post(fleet, CHAT, formatted(rules)))) % 7 == 0
+    assert text_of(post(fleet, CHAT, {"structured_outputs": {"grammar": 'root ::= "a"'}})) == "a"
 
 
 @pytest.mark.parametrize(
@@ -370,8 +398,8 @@ def test_no_list_that_would_stall_or_end_vllm_reaches_it(
 
 
 def test_a_schema_that_would_stall_or_end_vllm_is_refused_wherever_it_is(fleet: Fleet) -> None:
-    nulls = {f"p{index}": {"type": "null"} for index in range(1100)}
-    slow: Json = {"type": "object", "properties": nulls, "minProperties": 330, "maxProperties": 770}
+    numbers = {f"p{index}": {"maximum": index + 0.123456789} for index in range(9000)}
+    slow: Json = {"type": "object", "properties": numbers}
     deadly: Json = {"type": "object", "properties": {"a": OVERFLOW}}
     for schema in [deadly, slow]:
         tag = {"type": "structural_tag", "format": {"type": "json_schema", "json_schema": schema}}

@@ -191,41 +191,38 @@ def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, s
     return it.get("reasoning", ""), it["content"] or "", len(it.get("tool_calls", []))
 
 
-def test_a_budget_for_thinking_gives_no_wrong_answer_after_a_tag_that_is_only_quoted(
-    fleet: Fleet,
-) -> None:
-    api, budget = fleet.gateways[0].api, {"thinking_token_budget": 20}
-    quoting = plainly(chat(saying("<think>Hm</think>A <think>" + " a" * 30), max_tokens=80))
-    assert choice(api, "chat/completions", quoting)["message"]["content"].endswith(" a" * 30)
-    assert "Leave the budget out" in post(api, "chat/completions", quoting | budget).text
-    for words in (0, 30):
-        # The engine's own first token takes the place of the script's.
-        prompt = saying(" b" * 31) + "What is\n<think>" + " a" * words
-        message = choice(api, "chat/completions", plainly(chat(prompt, max_tokens=80)) | budget)[
-            "message"
-        ]
-        assert message["content"].split() == ["b"] * 30 and not message.get("reasoning")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_an_answer_with_a_budget_for_thinking_may_quote_its_tag(fleet: Fleet) -> None:
     text, budget = "A <think>" + " a" * 30, {"thinking_token_budget": 20}
     assert echo(fleet, f"<think>Hm</think>{text}", budget) == ("Hm", text, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_prompt_that_quotes_the_tag_leaves_the_budget_for_thinking(fleet: Fleet) -> None:
-    asking = plainly(chat(saying("<think>Hm</think>A") + "What is\n<think>", max_tokens=80))
-    answer = choice(
-        fleet.gateways[0].api, "chat/completions", asking | {"thinking_token_budget": 20}
-    )
-    assert answer["message"].get("reasoning") == "Hm"
+@pytest.mark.parametrize("words", [0, 30])
+def test_a_prompt_that_quotes_the_tag_leaves_the_budget_for_thinking(
+    fleet: Fleet, words: int
+) -> None:
+    for text, thought, content in [
+        ("<think>Hm</think>A", "Hm", "A"),
+        ("b" + " b" * 30, None, None),
+    ]:
+        asking = plainly(chat(saying(text) + "What is\n<think>" + " a" * words, max_tokens=80))
+        body = asking | {"thinking_token_budget": 20}
+        message = choice(fleet.gateways[0].api, "chat/completions", body)["message"]
+        assert (message.get("reasoning"), message["content"]) == (thought, content or text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_budget_for_thinking_ends_reasoning_that_began_with_no_tag(fleet: Fleet) -> None:
-    reasoning, _, _ = echo(fleet, "Hm" + " a" * 30 + "</think>A", {"thinking_token_budget": 9})
-    assert reasoning.count(" a") < 9
+@pytest.mark.parametrize("fields", [{}, JSON_OBJECT], ids=["free", "json"])
+def test_reasoning_ends_at_its_budget(fleet: Fleet, fields: Json) -> None:
+    # The end of the reasoning takes the place of the last word.
+    text, budget = "<think>" + " a" * 10 + "{}", {"thinking_token_budget": 9 + bool(fields)}
+    assert echo(fleet, text, fields | budget) == (" a" * 9, "{}", 0)
+
+
+def test_reasoning_that_began_with_no_tag_is_an_error_if_it_passes_its_budget(fleet: Fleet) -> None:
+    thought = "Hm" + " a" * 30
+    assert echo(fleet, f"{thought}</think>A", {"thinking_token_budget": 32}) == (thought, "A", 0)
+    assert echo(fleet, thought, {"thinking_token_budget": 9}) == ("", thought, 0)
+    with pytest.raises(AssertionError, match="has passed its budget"):
+        echo(fleet, f"{thought}</think>A", {"thinking_token_budget": 9})
 
 
 def test_a_call_that_is_drafted_in_the_reasoning_begins_no_grammar(fleet: Fleet) -> None:
@@ -260,6 +257,12 @@ def test_a_call_that_begins_an_answer_is_held_to_its_grammar(fleet: Fleet) -> No
 def test_a_word_after_a_forced_call_in_the_reasoning_loses_nothing(fleet: Fleet) -> None:
     forced = tools() | {"tool_choice": "required"}
     assert echo(fleet, f"<think>Hm{CALL}Done", forced) == ("Hm", "Done", 1)
+
+
+def test_a_strict_tool_may_be_called_beside_a_clients_own_grammar(fleet: Fleet) -> None:
+    fields = tools() | {"structured_outputs": {"grammar": 'start: "(" start ")" | "a"'}}
+    assert echo(fleet, f"<think>Hm</think>{CALL}", fields) == ("Hm", "", 1)
+    assert echo(fleet, "<think>Hm</think>((a))", fields) == ("Hm", "((a))", 0)
 
 
 def test_no_text_follows_a_call_that_takes_the_place_of_a_format(fleet: Fleet) -> None:

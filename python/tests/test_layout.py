@@ -3,7 +3,6 @@
 import copy
 import dataclasses
 import functools
-import json
 import os
 import random
 import time
@@ -15,10 +14,8 @@ from unittest import mock
 
 import pytest
 import torch
-from clients import Json
-from fleet import BLOCK_TOKENS, MODEL, SECRET, VERSION
+from fleet import BLOCK_TOKENS, MODEL, SECRET
 from safetensors.torch import save_file
-from transformers import AutoTokenizer
 from vllm import SamplingParams
 from vllm.config import (
     KVTransferConfig,
@@ -41,9 +38,7 @@ from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.kv_cache_interface import AttentionSpec, KVCacheConfig, KVQuantMode
 from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
-from vllm.v1.structured_output.backend_types import StructuredOutputOptions
-from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
-from xgrammar import GrammarCompiler, TokenizerInfo, allocate_token_bitmask
+from xgrammar import GrammarCompiler, TokenizerInfo
 
 from baton_kv import engine, hooks
 from baton_kv.connector import BatonConnector
@@ -56,14 +51,6 @@ SPEC = FULL_ATTENTION[0](block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, 
 FP8 = {"kv_quant_mode": KVQuantMode.FP8_PER_TENSOR, "dtype": torch.uint8}
 # From 0.35 on, a group's manager says which tokens it keeps.
 HAS_MANAGERS = hasattr(kv_cache_interface, "KVCacheGroup")
-GRAMMAR_FUNCTIONS = [
-    *(
-        (GrammarCompiler, it)
-        for it in ("__init__", "compile_json_schema", "compile_structural_tag")
-    ),
-    (XgrammarBackend, "compile_grammar"),
-    (StructuredOutputManager, "_fill_bitmasks"),
-]
 
 
 @functools.cache
@@ -89,7 +76,7 @@ def changed(**settings: object) -> VllmConfig:
 def unwrapped(monkeypatch: pytest.MonkeyPatch) -> None:
     """Puts back what a connector wraps."""
     monkeypatch.setenv("BATON_SECRET", SECRET)
-    for owner, name in [(EngineCoreProc, "collective_rpc"), *GRAMMAR_FUNCTIONS]:
+    for owner, name in [(EngineCoreProc, "collective_rpc"), (GrammarCompiler, "__init__")]:
         monkeypatch.setattr(owner, name, getattr(owner, name))
 
 
@@ -116,7 +103,7 @@ def attached(config: VllmConfig) -> BatonConnector:
     it, core = connector(config), mock.create_autospec(EngineCoreProc, instance=True)
     core.scheduler = mock.create_autospec(Scheduler, instance=True)
     core.model_executor = mock.Mock()
-    core.structured_output_manager = mock.create_autospec(StructuredOutputManager, instance=True)
+    core.structured_output_manager = StructuredOutputManager(config)
     EngineCoreProc.collective_rpc(core, hooks.ATTACH)
     return it
 
@@ -301,8 +288,8 @@ def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
 
 
 def test_the_connector_alone_leaves_grammars_and_the_schedule_as_they_are() -> None:
-    functions = [*GRAMMAR_FUNCTIONS, (EngineCoreProc, "add_request"), (Scheduler, "schedule")]
-    functions.remove((GrammarCompiler, "__init__"))
+    functions = [(EngineCoreProc, "add_request"), (Scheduler, "schedule")]
+    functions += [(StructuredOutputManager, "_create_grammar")]
     before = [getattr(*it) for it in functions]
     connector(changed())
     assert [getattr(*it) for it in functions] == before
@@ -503,65 +490,3 @@ def test_a_pause_keeps_the_token_that_is_on_its_way() -> None:
     engine.preempt_requests(scheduler, lambda it: True, Pauses().sort_by_claim)
     scheduler.schedule()
     assert request.num_stale_output_tokens == 1 and not request.drop_stale_output
-
-
-def tag(format: Json) -> tuple[StructuredOutputOptions, str]:
-    text = json.dumps({"type": "structural_tag", "format": format})
-    return StructuredOutputOptions.STRUCTURAL_TAG, text
-
-
-@pytest.mark.parametrize(
-    ("grammar", "is_allowed"),
-    [
-        ((StructuredOutputOptions.GRAMMAR, 'root ::= "<|im_start|>"'), False),
-        ((StructuredOutputOptions.GRAMMAR, "start: /.{12}/"), False),
-        (tag({"type": "regex", "pattern": ".{12}"}), False),
-        # From 0.33 on, vLLM itself takes special tokens out of such a grammar.
-        ((StructuredOutputOptions.GRAMMAR, "root ::= Token(1, 500)"), VERSION == "0.32.0"),
-        (tag({"type": "const_string", "value": "<|im_start|>"}), True),
-    ],
-)
-def test_a_special_token_passes_for_its_name_only_in_the_format_of_a_call(
-    grammar: tuple[StructuredOutputOptions, str], is_allowed: bool
-) -> None:
-    attached(config := changed())
-    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
-    backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
-    masks = allocate_token_bitmask(1, backend.vocab_size)
-    backend.compile_grammar(*grammar).fill_bitmask(masks, 0)
-    assert bool(masks[0, 0] >> tokenizer.convert_tokens_to_ids("<|im_start|>") & 1) == is_allowed
-
-
-@pytest.mark.parametrize(("pattern", "may_end"), [("a+", False), ("a*", True)])
-def test_while_it_reasons_a_turn_may_end_only_if_its_grammar_may(
-    pattern: str, may_end: bool
-) -> None:
-    def is_allowed(token: int) -> bool:
-        return bool(manager._grammar_bitmask[0, token // 32] >> token % 32 & 1)
-
-    attached(config := changed())
-    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
-    backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
-    masks = allocate_token_bitmask(1, backend.vocab_size)
-    manager = SimpleNamespace(_grammar_bitmask=masks, _full_mask=-1)
-    row = backend.compile_grammar(StructuredOutputOptions.REGEX, pattern), 0, False
-    # From 0.33 on, a row also has tokens that vLLM itself bans during the reasoning.
-    has_bans = hasattr(StructuredOutputManager, "_masked_reasoning_ends")
-    StructuredOutputManager._fill_bitmasks(manager, [(*row, (501,)) if has_bans else row])
-    assert is_allowed(tokenizer.eos_token_id) == may_end
-    assert is_allowed(500) and is_allowed(501) != has_bans
-
-
-def test_a_grammar_costs_as_much_when_somebody_has_just_used_it() -> None:
-    def cost(project: str) -> float:
-        began = time.process_time()
-        backend.compile_grammar(StructuredOutputOptions.REGEX, project + "-[a-zA-Z0-9 ]{1,60}")
-        return time.process_time() - began
-
-    attached(config := changed())
-    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
-    backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
-    # In processor time, which other work leaves alone. A hit would take under a hundredth.
-    firsts, seconds = zip(*[(cost(it), cost(it)) for it in "abcde"], strict=True)
-    assert sum(seconds) > sum(firsts) / 4
-    assert backend.compiler.get_cache_size_bytes() == 0

@@ -1,4 +1,4 @@
-"""Once it is respelled, a pattern means to xgrammar what it means to Python, wherever it stands."""
+"""A pattern means to a grammar what it means to Python, wherever it stands."""
 
 import json
 import random
@@ -10,13 +10,11 @@ from functools import partial
 from itertools import product
 
 import pytest
-from test_grammars import COMPILER
-from xgrammar import GrammarMatcher
-
-from baton_kv.trials import _convert
+from matching import judge
 
 LETTERS = r"a d 0 z é \^ \- \. \] \\ \n \x20 \x2d \x30 \x39 \x5c \x5d \x5e \x00 \u005e".split()
 MEMBERS = [*LETTERS, *"--^+.[", r"\d", r"\w", r"\s", r"\S"]
+CLOSED = {"additionalProperties": False}
 ALPHABET = "ad05z^_-.,+]\\ \n\0\u2003"
 
 
@@ -29,20 +27,14 @@ def in_each_place(pattern: str) -> Iterator[tuple[str, str, Callable[[str], str]
     string = {"type": "string", "pattern": f"^{pattern}$"}
     call = tag(type="json_schema", style="qwen_xml", json_schema={"properties": {"a": string}})
     yield "regex", pattern, str
-    yield "lark", f"start: /{pattern}/", str
     yield "structural_tag", tag(type="regex", pattern=pattern), str
     yield "json_schema", json.dumps(string), lambda it: json.dumps(it, ensure_ascii=False)
     yield "structural_tag", call, "<parameter=a>{}</parameter>".format
 
 
 def allowed(kind: str, grammar: str, write: Callable[[str], str], texts: list[str]) -> set[str]:
-    matcher = GrammarMatcher(COMPILER.compile_grammar(_convert(kind, grammar)))
-
-    def allows(text: str) -> bool:
-        matcher.reset()
-        return bool(matcher.accept_string(write(text).encode()) and matcher.accept_token(0))
-
-    return set(filter(allows, texts))
+    allows = judge(grammar, kind)
+    return {it for it in texts if allows(write(it))}
 
 
 @pytest.mark.parametrize(
@@ -63,26 +55,31 @@ def test_a_pattern_is_not_misread(pattern: str, right: str, wrong: str) -> None:
         assert allowed(*place, [right, wrong]) == {right}, place
 
 
-@pytest.mark.parametrize("pattern", ["a?+", "a{2}{3}", r"\012", r"[\1]"])
-def test_a_pattern_that_dialects_read_differently_is_refused(pattern: str) -> None:
+@pytest.mark.parametrize("pattern", ["(?!b)a", r"\ba", "a^b", r"\012", r"[\1]"])
+def test_a_pattern_that_no_grammar_holds_is_refused(pattern: str) -> None:
     for kind, grammar, _ in in_each_place(pattern):
         with pytest.raises(ValueError, match="cannot be enforced"):
-            _convert(kind, grammar)
+            judge(grammar, kind)
 
 
-def test_a_letter_outside_ascii_swallows_nothing_when_its_grammar_is_narrowed() -> None:
+@pytest.mark.parametrize("pattern", [r"[\^*]", r"1\x20day", r"[+-\d]"])
+def test_a_lark_grammar_that_xgrammar_would_misread_is_refused(pattern: str) -> None:
+    with pytest.raises(ValueError, match="would misread"):
+        judge(f"start: /{pattern}/", "lark")
+
+
+def test_a_letter_outside_ascii_swallows_nothing() -> None:
     rules = {"anyOf": [{"const": "année"}, {"type": "string", "maxLength": 1}]}
     texts = ["année", "ann\u0e9e"]
     assert allowed("json_schema", json.dumps(rules), '"{}"'.format, texts) == {"année"}
 
 
-def test_a_reference_that_xgrammar_would_not_unescape_is_refused() -> None:
+def test_a_reference_may_have_an_escape() -> None:
     rules = {"$defs": {"a/b": {"const": 1}, "a~1b": {"const": 2}}, "$ref": "#/$defs/a~1b"}
-    with pytest.raises(ValueError, match="cannot be enforced"):
-        _convert("json_schema", json.dumps(rules))
+    assert judge(rules)("1") and not judge(rules)("2")
 
 
-def test_random_patterns_allow_only_what_they_match() -> None:
+def test_random_patterns_allow_just_what_they_match() -> None:
     def atom() -> str:
         members = "".join(rng.choices(MEMBERS, k=rng.randint(1, 4)))
         return rng.choice([f"[{members}]", f"[^{members}]", rng.choice([*LETTERS, ".", r"\S"])])
@@ -95,11 +92,9 @@ def test_random_patterns_allow_only_what_they_match() -> None:
             # To Python, that bracket would be a member of the class.
             matches = set(filter(re.compile(pattern.replace("[^]", "(?s:.)")).fullmatch, texts))
             for place in in_each_place(pattern):
-                ours = allowed(*place, texts)
-                is_exact = place[0] in ("regex", "json_schema")
-                assert ours == matches if is_exact else ours <= matches, place
+                assert allowed(*place, texts) == matches, place
                 compared += 1
-    assert compared > 1500
+    assert compared > 1200
 
 
 @pytest.mark.parametrize(
@@ -115,7 +110,7 @@ def test_a_schemas_pattern_may_match_any_part_of_its_string(pattern: str) -> Non
         "json_schema": {"properties": {"a": string}},
     }
     tag = json.dumps({"type": "structural_tag", "format": call})
-    keys = [{"patternProperties": {pattern: {"const": 1}}}, {"propertyNames": string}]
+    keys = [{"patternProperties": {pattern: {"const": 1}}} | CLOSED, {"propertyNames": string}]
     for place in [
         ("json_schema", json.dumps(string), '"{}"'.format),
         ("structural_tag", tag, "<parameter=a>{}</parameter>".format),
@@ -175,7 +170,7 @@ def test_a_pattern_in_json_may_match_what_needs_an_escape(pattern: str) -> None:
     # In ECMA-262, a dot matches no end of a line, and `$` only the end.
     python = re.compile(pattern.replace(".", r"[^\n\r\u2028\u2029]").replace("$", r"\Z"))
     string = {"type": "string", "pattern": pattern}
-    names = {"type": "object", "patternProperties": {pattern: {"const": 1}}}
+    names = {"type": "object", "patternProperties": {pattern: {"const": 1}}} | CLOSED
     for is_ascii in (False, True):
         write = partial(json.dumps, ensure_ascii=is_ascii)
         for rules, place in [(string, write), (names, lambda it, write=write: write({it: 1}))]:
@@ -194,7 +189,21 @@ def test_the_text_around_a_match_between_tags_may_have_a_quote(pattern: str) -> 
     assert allowed("structural_tag", tag, "<parameter=a>{}</parameter>".format, texts) == {texts[0]}
 
 
-def test_a_long_counted_repeat_has_only_the_escapes_that_are_cheap() -> None:
+def test_a_pattern_with_a_counted_repeat_may_match_a_letter_by_its_code() -> None:
     rules = json.dumps({"type": "string", "pattern": r"^\S{1,64}@\S{1,128}$"})
-    assert allowed("json_schema", rules, json.dumps, ['"a"@\\', "a@ "]) == {'"a"@\\'}
-    assert "[0-9a-fA-F]" not in str(_convert("json_schema", rules))
+    assert allowed("json_schema", rules, json.dumps, ['"é"@\\', "a@\xa0"]) == {'"é"@\\'}
+
+
+def test_a_long_repeat_with_no_anchor_is_not_too_costly() -> None:
+    assert judge({"patternProperties": {"[a-z.]{1,255}": {"const": 1}}})('{"%s": 1}' % ("a" * 300))
+
+
+def test_a_class_allows_the_code_of_each_of_its_letters_and_of_no_other() -> None:
+    rng = random.Random(0)
+    for _ in range(40):
+        low, high = sorted(rng.randrange(rng.choice([0x80, 0xE000]), 1 << 18) for _ in range(2))
+        near = [it + step for it in (low, high, rng.randint(low, high)) for step in range(-40, 40)]
+        codes = [it for it in [*near, *rng.sample(range(1 << 18), 99)] if it >> 11 != 0xD800 >> 11]
+        if low in codes and high in codes:
+            allows = judge({"type": "string", "pattern": f"^[{chr(low)}-{chr(high)}]$"})
+            assert all(allows(json.dumps(chr(it))) == (low <= it <= high) for it in codes)

@@ -1,4 +1,4 @@
-"""Grammars on trial, with xgrammar and no vLLM."""
+"""Grammars on trial, with no vLLM."""
 
 import asyncio
 import json
@@ -11,13 +11,15 @@ from unittest import mock
 import psutil
 import pytest
 from clients import Json
+from jsonschema import Draft202012Validator
+from matching import INTEGER, STRING, in_style, judge
 from pydantic import BaseModel, Field
+from test_arguments import FORMATS, run_parser
 from trier import Trier, schema
 
-from baton_kv.schemas import ENFORCED_FORMATS
-from baton_kv.trials import TRIALS_MAX, Grammar, Unfit, Untried
+from baton_kv.grammars import Grammar
+from baton_kv.trials import TRIALS_MAX, Unfit, Untried
 
-INTEGER, STRING = {"type": "integer"}, {"type": "string"}
 SEVENS = {"type": "number", "multipleOf": 7}
 
 
@@ -59,8 +61,8 @@ class Home(BaseModel):
     [
         schema(Home.model_json_schema()),
         schema(Dog.model_json_schema()),
-        schema(wide(200)),
-        schema(record(**{it: STRING | {"format": it} for it in ENFORCED_FORMATS})),
+        schema(wide(2000)),
+        schema(record(**{it: STRING | {"format": it} for it in FORMATS})),
         schema({"type": "object", "anyOf": [{"properties": {"a": INTEGER}, "required": ["a"]}]}),
         schema({"type": ["string", "null"], "enum": ["a", None], "maxLength": 1, "x-mine": 1}),
         schema({"oneOf": [INTEGER, STRING | {"format": "date"}]}),
@@ -96,12 +98,10 @@ def test_what_clients_usually_send_passes(trier: Trier, grammar: Grammar) -> Non
         (STRING | {"enum": ["a", 1]}, 1),
         (STRING | {"pattern": "^a+$", "maxLength": 1}, "aa"),
         (STRING | {"pattern": "^2", "format": "date"}, "1999-01-01"),
-        (STRING | {"pattern": "^(?!a).$"}, "a"),
         (STRING | {"pattern": r"^a\\b$"}, "a\b"),
         (STRING | {"pattern": "^.{2,200}$"}, "\n"),
         ({"type": "object", "propertyNames": STRING, "additionalProperties": False}, {"a": 1}),
         ({"$defs": {"a": INTEGER}, "$ref": "#/$defs/a", "minimum": 5}, 1),
-        ({"$defs": {"a": STRING | {"$anchor": "a"}}, "$ref": "#a"}, 1),
         ({"elsewhere": SEVENS, "$ref": "#/elsewhere"}, 1),
         ({"type": "array", "items": INTEGER, "uniqueItems": True}, [1, 1]),
         ({"type": "array", "items": SEVENS}, [1]),
@@ -114,40 +114,50 @@ def test_what_clients_usually_send_passes(trier: Trier, grammar: Grammar) -> Non
     ],
     ids=json.dumps,
 )
-def test_a_schema_that_xgrammar_would_half_obey_fails(
+def test_a_rule_is_held_by_the_grammar_or_else_checked_by_the_gateway(
     trier: Trier, rules: Json, breach: Any
 ) -> None:
-    from jsonschema import Draft202012Validator
-    from xgrammar import Grammar, testing
-
-    assert testing._is_grammar_accept_string(Grammar.from_json_schema(rules), json.dumps(breach))
+    """The gateway cannot check a client's own structural tag, so there such a rule is refused."""
     assert not Draft202012Validator(rules).is_valid(breach)
-    tag = {"type": "structural_tag", "format": {"type": "json_schema", "json_schema": rules}}
-    for grammar in [schema(rules), ("structural_tag", json.dumps(tag))]:
-        with pytest.raises(Unfit, match="cannot be enforced|points at nothing|differ only"):
-            trier.run(grammar)
+    trier.run(schema(rules))
+    if judge(rules)(text := json.dumps(breach)):
+        assert "breaks" in run_parser([{"schema": rules, "text": text}])[0]["error"]
+        with pytest.raises(Unfit, match="cannot be enforced"):
+            trier.run(("own_tag", json.dumps(in_style("json", rules))))
 
 
-def test_an_open_object_fails_if_a_listed_property_could_be_written_again(trier: Trier) -> None:
-    from xgrammar import Grammar, testing
+@pytest.mark.parametrize(
+    "rules",
+    [
+        {"$defs": {"a": STRING | {"$anchor": "a"}}, "$ref": "#a"},
+        {"$ref": "https://example.com/a"},
+        {"$ref": "#"},
+        STRING | {"pattern": "^(?!a).$"},
+        {"type": "text"},
+        {"properties": 1},
+        {"properties": {"a": 1}},
+        {"allOf": [INTEGER, STRING]},
+    ],
+    ids=json.dumps,
+)
+def test_a_schema_that_cannot_be_read_or_kept_to_fails(trier: Trier, rules: Json) -> None:
+    with pytest.raises(Unfit):
+        trier.run(schema(rules))
 
-    rules = record(a=INTEGER) | {"additionalProperties": True}
-    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
-    tag = json.dumps({"type": "structural_tag", "format": call})
-    breach = "<parameter=a>1</parameter><parameter=a>x</parameter>"
-    assert testing._is_grammar_accept_string(Grammar.from_structural_tag(tag), breach)
-    with pytest.raises(Unfit, match="`additionalProperties` cannot be enforced"):
-        trier.run(("structural_tag", tag))
+
+CHAIN = {str(it): record(a={"$ref": f"#/$defs/{it + 1}"}) for it in range(4000)} | {"4000": {}}
+SLOW = record(**{f"p{it}": {"type": "number", "maximum": it + 0.5} for it in range(5000)})
 
 
 @pytest.mark.parametrize(
     "rules",
     [
         STRING | {"pattern": "(" * 100_000 + "a" + ")" * 100_000},
-        wide(1100, minProperties=330, maxProperties=770),
-        wide(2000),
+        {"$defs": CHAIN, "$ref": "#/$defs/0"},
+        wide(100_000),
+        SLOW,
     ],
-    ids=["stack", "conversion", "compilation"],
+    ids=["pattern", "references", "properties", "numbers"],
 )
 def test_a_schema_that_would_harm_an_engine_fails(trier: Trier, rules: Json) -> None:
     with pytest.raises(Unfit):
@@ -184,12 +194,12 @@ def test_a_grammar_that_passed_is_tried_again_only_for_another_tenant_or_salt(tr
             assert run.call_count == trials
     for _ in range(2):
         with pytest.raises(Unfit):
-            run_once("a", "", {"type": "integer", "multipleOf": 7})
+            run_once("a", "", {"type": "text"})
 
 
 def test_one_tenants_trials_do_not_make_anothers_wait(trier: Trier) -> None:
     async def crowd() -> None:
-        slow = (trier.trials.run("hog", schema(wide(2000))) for _ in range(4 * TRIALS_MAX))
+        slow = (trier.trials.run("hog", schema(SLOW)) for _ in range(4 * TRIALS_MAX))
         hogs = [asyncio.ensure_future(it) for it in slow]
         await asyncio.sleep(0)
         await trier.trials.run("other", schema(INTEGER))

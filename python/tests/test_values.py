@@ -3,9 +3,8 @@
 import json
 
 import pytest
+from matching import STRING, judge
 from test_arguments import forced_call
-from test_grammars import STRING, allows
-from test_ranges import judge
 
 
 def in_each_place(rules):
@@ -29,10 +28,27 @@ def test_a_listed_number_is_allowed_as_it_is_usually_written():
     check({"type": "number", "const": 0.3}, ["0.3"], ["0.30001", "3"])
 
 
-def test_a_listed_array_with_a_fraction_that_would_be_misspelled_is_refused():
-    assert judge({"const": [0.5]})("[0.5]")
-    with pytest.raises(ValueError, match="cannot be enforced"):
-        judge({"enum": [[{"a": 0.7}]]})
+def test_a_listed_array_may_have_a_fraction():
+    check({"enum": [[{"a": 0.7}]]}, ['[{"a": 0.7}]'], ['[{"a": 0.8}]', "[]"])
+
+
+def test_a_grammar_allows_items_after_a_prefix_and_dots_in_a_uris_ipv6():
+    assert judge({"type": "array", "prefixItems": [{}]})("[1, 2]")
+    assert judge({"type": "string", "format": "uri"})('"http://[::1.2.3.4]"')
+
+
+def test_a_letter_may_be_written_by_its_code_wherever_a_string_has_rules():
+    for rules in [{"pattern": "^.{1,20}$"}, {"pattern": r"^\w+é/🦀$"}, {"enum": ["café/🦀", "b"]}]:
+        allows = judge(STRING | rules)
+        assert allows(r'"caf\u00e9/\ud83e\uDD80"') and allows('"café/🦀"'), rules
+    assert judge(STRING)(r'"a\/b"') and judge(STRING | {"format": "uri"})(r'"a:\/b"')
+    assert judge({"required": ["é"], "type": "object"})(r'{"\u00e9": 1}')
+
+
+def test_a_strict_call_of_qwens_may_have_pythons_words():
+    call = "<tool_call>\n<function=w>\n<parameter=x>\n{}\n</parameter>\n</function>\n</tool_call>"
+    allows = forced_call("qwen3_coder", {"properties": {"x": {"enum": ["North", None]}}})
+    assert [allows(call.format(it)) for it in ("None", "null", "North", "Nope")] == [1, 1, 1, 0]
 
 
 def test_an_array_or_object_with_no_word_on_its_parts_may_have_any():
@@ -72,6 +88,6 @@ def test_a_format_allows_its_usual_values(format, right, wrong):
 def test_a_call_of_qwens_may_have_no_arguments(properties):
     rules = {"type": "object", "properties": properties, "additionalProperties": False}
     call = "<tool_call>\n<function=w>\n</function>\n</tool_call>"
-    assert allows(forced_call("qwen3_coder", rules), call)
+    assert forced_call("qwen3_coder", rules)(call)
     if properties:
-        assert not allows(forced_call("qwen3_coder", rules | {"required": ["x"]}), call)
+        assert not forced_call("qwen3_coder", rules | {"required": ["x"]})(call)

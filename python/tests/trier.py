@@ -1,4 +1,4 @@
-"""Tries grammars as a renderer does, with xgrammar and no vLLM."""
+"""Tries grammars as a renderer does, with no vLLM."""
 
 import asyncio
 import json
@@ -9,7 +9,8 @@ from typing import Any
 import psutil
 from fleet import MODEL, wait_until
 
-from baton_kv.trials import Grammar, Trials
+from baton_kv.grammars import Grammar
+from baton_kv.trials import Trials
 
 
 class Trier:

@@ -16,6 +16,8 @@ pub enum Code {
     Busy,
     Cancelled,
     Integrity,
+    /// The model wrote what the request forbade, or what cannot be read.
+    InvalidAnswer,
     Unavailable,
     Timeout,
 }
@@ -45,6 +47,7 @@ impl Code {
             Self::Busy => "busy",
             Self::Cancelled => "cancelled",
             Self::Integrity => "integrity",
+            Self::InvalidAnswer => "invalid_answer",
             Self::Unavailable => "unavailable",
             Self::Timeout => "timeout",
         }

@@ -14,7 +14,7 @@ const fn row(code: Code) -> (u16, &'static str) {
         Code::TooLarge => (413, "invalid_request_error"),
         Code::Busy => (429, "rate_limit_error"),
         Code::Cancelled => (499, "cancelled_error"),
-        Code::Integrity => (500, "server_error"),
+        Code::Integrity | Code::InvalidAnswer => (500, "server_error"),
         Code::Unavailable => (503, "server_error"),
         Code::Timeout => (504, "timeout_error"),
     }
@@ -54,7 +54,7 @@ pub(crate) fn to_anthropic_json(error: &Error) -> Value {
         Code::ModelNotFound | Code::NoSuchRoute => "not_found_error",
         Code::Conflict | Code::Superseded => "conflict_error",
         Code::TooLarge => "request_too_large",
-        Code::Integrity => "api_error",
+        Code::Integrity | Code::InvalidAnswer => "api_error",
         Code::Unavailable => "overloaded_error",
         code => row(code).1,
     }

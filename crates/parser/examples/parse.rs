@@ -16,6 +16,8 @@ struct Request {
     reasoning: Option<String>,
     #[serde(default)]
     tools: Vec<Function>,
+    /// A JSON Schema for the content.
+    schema: Option<Box<RawValue>>,
     text: String,
 }
 
@@ -50,7 +52,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 fn parse(request: Request) -> Result<Answer, &'static str> {
-    let mut setup = Setup::default();
+    let constraint = request.schema.map(|it| Constraint::Schema(it.get().into()));
+    let mut setup = Setup { constraint, ..Setup::default() };
     if let Some(name) = request.reasoning {
         let format = ReasoningFormat::named(&name).ok_or("that reasoning is not listed")?;
         setup.reasoning =

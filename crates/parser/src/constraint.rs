@@ -41,7 +41,11 @@ impl Constraint {
             }
             Self::Schema(schema) => match (schema.parse::<Value>(), content.parse()) {
                 (Ok(schema), Ok(value)) => (schema, value),
-                _ => return unchecked(),
+                // Such as a number that is too large, or deep nesting.
+                (Ok(Value::Object(rules)), _) if rules.keys().all(|it| it == "type") => {
+                    return unchecked();
+                }
+                _ => return Err(Error::new("its content cannot be checked against its schema")),
             },
             Self::Regex(regex) => (json!({"pattern": format!("^(?:{regex})$")}), content.into()),
             Self::Choice(texts) => (json!({"enum": **texts}), content.into()),
@@ -51,7 +55,8 @@ impl Constraint {
         budget.earn(content.len());
         match schema::check(&schema, &value, was_held, &mut budget) {
             Ok(()) => Ok(()),
-            Err(Failure::TooCostly) => unchecked(),
+            // A schema's grammar leaves some rules to this check.
+            Err(Failure::TooCostly) if !matches!(self, Self::Schema(_)) => unchecked(),
             Err(why) => Err(Error::new(format!("its content {why}"))),
         }
     }

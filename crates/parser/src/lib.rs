@@ -30,4 +30,5 @@ pub use self::constraint::Constraint;
 pub use self::formats::{CALL_FORMATS, CallFormat, REASONING_FORMATS, ReasoningFormat};
 pub use self::parser::{BeginsIn, Parser, Reasoning, Setup};
 pub use self::pieces::{End, Error, Piece};
+pub use self::schema::{in_rusts_syntax, pattern_of_format};
 pub use self::tools::{Choice, Tool, Tools};

@@ -13,8 +13,7 @@ const PAGE: &str = "docs/known-issues.md";
 /// In the name of each module or file that has such tests.
 const MARK: &str = "known_issues";
 
-/// Those that need a vLLM of a special kind stay in the file that starts it.
-const VLLM_TESTS: [&str; 2] = ["tests/test_known_issues.py", "tests/test_gateway_reasoning.py"];
+const VLLM_TESTS: &str = "tests/test_known_issues.py";
 
 pub fn test() -> Result<()> {
     check()?;
@@ -22,14 +21,14 @@ pub fn test() -> Result<()> {
     run(&format!("cargo test --workspace --tests --no-fail-fast {MARK}"))?;
     run("cargo build --profile test")?;
     run("tools/check/run --baton target/debug/baton known-issues")?;
-    if !Path::new("python").join(VLLM_TESTS[0]).exists() {
+    if !Path::new("python").join(VLLM_TESTS).exists() {
         return Ok(());
     }
     if !vllm::is_installed()? {
         println!("Skipped those in python/tests, which need `cargo xtask install-vllm`.");
         return Ok(());
     }
-    vllm::test(&[VLLM_TESTS[0], VLLM_TESTS[1], "-m", "xfail"])
+    vllm::test(&[VLLM_TESTS, "-m", "xfail"])
 }
 
 pub fn check() -> Result<()> {
@@ -58,7 +57,7 @@ fn find(path: &Path, tests: &mut BTreeSet<String>) -> Result<()> {
     if path.extension().is_some_and(|it| it == "rs" || it == "py") && !path.ends_with(file!()) {
         let (source, path) = (fs::read_to_string(path)?, path.to_string_lossy());
         let module = source.split_once(&format!("mod {MARK} {{")).map_or("", |(_, rest)| rest);
-        let is_whole = path.contains(MARK) || VLLM_TESTS.iter().any(|it| path.ends_with(it));
+        let is_whole = path.contains(MARK);
         let scope = if is_whole { &source } else { module };
         tests.extend(expected_to_fail(scope).map(String::from));
     }

@@ -29,7 +29,7 @@ const QUICK: Wheel = Wheel {
 };
 const SABOTAGED: Wheel = Wheel {
     name: "sabotaged-wheel",
-    options: "--profile quick --target-dir ../target/vllm/quick-build --features sabotage",
+    options: "--profile quick --target-dir ../target/vllm/quick-build --features sabotage,wheel",
 };
 
 /// Every test, or those that pytest's `arguments` choose.
@@ -72,7 +72,8 @@ pub fn build_released_wheel() -> Result<PathBuf> {
 
 fn pytest(home: &Path, wheel: &Wheel) -> Result<Command> {
     let mut python = python(home)?;
-    python.args("-m pytest --verbose -p no:cacheprovider".split(' '));
+    // With `-P`, tests import the wheel's package and not the source, which lacks its compiled module.
+    python.args("-P -m pytest --verbose -p no:cacheprovider".split(' '));
     python.env("BATON_TEST_WHEEL", wheel.name).env("PYTHONPATH", packages(wheel)?);
     Ok(python)
 }

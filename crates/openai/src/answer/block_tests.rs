@@ -119,7 +119,7 @@ fn no_event_closes_a_call_that_fails_or_is_cut_off() {
     {
         let events = case(dialect, &format!("</think>{CALL}b</parameter>"), &[3]).events(None, 1);
         assert_eq!(outline(&events), format!("{start} error"));
-        assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_request");
+        assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_answer");
 
         let mut cut = case(dialect, &format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
         cut.finish = Finish::Length;

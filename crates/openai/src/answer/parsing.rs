@@ -6,7 +6,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use baton_gateway::{Cursor, Ending, Error};
+use baton_gateway::{Code, Cursor, Ending, Error};
 use baton_parser::{End, Parser, Piece};
 use baton_protocol::{Finish, Logprob, TokenId};
 use baton_runtime::Mutex;
@@ -189,7 +189,7 @@ impl Parsing {
             self.events = 0;
             self.tokens_read += 1;
             if let Some(thinking) = &mut self.thinking {
-                thinking.check(token, &*output.model.vocabulary, &self.marks)?;
+                thinking.count(token, &*output.model.vocabulary, &self.marks);
             }
             self.parse(&[token], None, choices, output)?;
         }
@@ -242,6 +242,7 @@ impl Parsing {
             parsed = self.parser.finish(end, &mut pieces);
         }
         if pieces.iter().any(|it| matches!(it, Piece::Reasoning(_))) {
+            self.thinking.iter().filter(|_| end.is_none()).try_for_each(Thinking::check)?;
             self.reasoning_tokens = self.tokens_read;
         }
         let mut events = self.events(choices, output);
@@ -327,5 +328,5 @@ pub(super) fn end_of(ending: &Ending) -> End<'_> {
 }
 
 pub(super) fn of_no_use(why: baton_parser::Error) -> Error {
-    Error::invalid(None, format!("The model's answer is of no use: {why}."))
+    Code::InvalidAnswer.saying(format!("The model's answer is of no use: {why}."))
 }

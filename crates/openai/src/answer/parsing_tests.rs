@@ -213,7 +213,7 @@ fn a_call_that_fails_ends_its_stream_with_an_error_and_cannot_be_run() {
     let case = Case::new(&format!("</think>{CALL}b</parameter>"), &[3]);
     let events = case.events(None, 1);
     assert_eq!(joined(&events, "tool_calls/0/function/arguments") + "}", ARGUMENTS);
-    assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_request");
+    assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_answer");
     assert!(events.iter().all(|it| it["choices"][0]["finish_reason"].is_null()));
     assert!(!case.respond(Framing::IdLines, None, 1).contains("[DONE]"));
 }

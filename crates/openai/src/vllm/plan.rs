@@ -1,7 +1,7 @@
 //! Decides how an answer is parsed, from its request and from the parsers that vLLM was given.
 //!
 //! Those parsers still make the grammars, and tell whether thinking is off. They read no answer, and
-//! the engine is [told](Plan::grammar_start) where the reasoning ends.
+//! the engine is [told](Plan::reasoning_rules) where the reasoning ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::demands::{Calls, Demands, Function, Grammar};
 use super::marks::{Marks, text_of};
 use super::samples::Samples;
-use super::thinking::{Thinking, engines_budget};
+use super::thinking::Thinking;
 use crate::dialect::{WantedLogprobs, escape};
 
 /// A prompt's last tag, and the whitespace after it, are within so many tokens.
@@ -183,21 +183,6 @@ impl Parsers {
         Ok(Plan { setup, marks, hides_reasoning, thinking: None, choices, logprobs })
     }
 
-    /// Returns the budget for thinking that the engine must be given, for the answer to get its own.
-    pub(super) fn plan_budget(
-        &self,
-        plan: &mut Plan,
-        budget: u64,
-        vocabulary: &dyn Vocabulary,
-        prompt: &[TokenId],
-    ) -> Option<u64> {
-        let reasoning = plan.setup.reasoning?;
-        let texts = prompt.iter().rev().map(|&it| text_of(vocabulary, &self.special_tokens, &[it]));
-        let budget = engines_budget(reasoning, budget, texts)?;
-        plan.thinking = Some(Thinking::new(reasoning, budget));
-        Some(budget)
-    }
-
     fn reasoning(
         &self,
         vocabulary: &dyn Vocabulary,
@@ -274,26 +259,24 @@ impl Plan {
             + self.setup.constraint.as_ref().map_or(0, Constraint::bytes_held)
     }
 
-    /// The `reasoning_parser_kwargs` that make a grammar begin where the parser ends the reasoning.
-    /// `baton_kv/reasoning.py` reads them.
-    pub(super) fn grammar_start(&self) -> Option<Value> {
-        let Setup { reasoning, tools, has_grammar, .. } = &self.setup;
-        let tag = reasoning.as_ref()?.format.end;
-        let end = self.marks.reasoning_end.map_or(json!(tag), |it| json!(it.0));
+    /// The `reasoning_parser_kwargs` that make a grammar begin where the parser ends the reasoning, and
+    /// keep that to its budget. `baton_kv/reasoning.py` reads them.
+    pub(super) fn reasoning_rules(&self) -> Option<Value> {
+        let Setup { reasoning, tools, has_grammar, is_free, .. } = &self.setup;
+        let Reasoning { format, begins_in, .. } = (*reasoning)?;
+        let end = self.marks.reasoning_end.map_or(json!(format.end), |it| json!(it.0));
         // The parser finds only calls with tags in the reasoning.
         let last_tag = tools.as_ref().map(|it| it.format.last_tag());
         let call_end =
             last_tag.filter(|it| self.setup.may_call_before_its_grammar() && it.starts_with('<'));
         // A call that is the answer's first token is no draft, unless the prompt has opened the reasoning.
-        let may_call = tools
-            .iter()
-            .filter(|_| reasoning.is_some_and(|it| it.begins_in != BeginsIn::OpenReasoning));
+        let may_call = tools.iter().filter(|_| begins_in != BeginsIn::OpenReasoning);
         let call_starts = Vec::from_iter(may_call.flat_map(|it| it.format.first_tags()));
-        // vLLM's own parsers would not wait if the request had turned thinking off.
-        Some(json!({"chat_template_kwargs": {
-            "baton_reasoning_end": end, "baton_call_starts": call_starts, "baton_call_end": call_end,
-            "baton_needs_answer": has_grammar, "enable_thinking": true, "thinking": true,
-        }}))
+        Some(json!({"chat_template_kwargs": {"baton_reasoning": {
+            "end": end, "call_starts": call_starts, "call_end": call_end, "needs_answer": has_grammar,
+            "is_free": is_free, "budget": self.thinking.as_ref().map(|it| it.budget),
+            "start": (begins_in == BeginsIn::Either).then_some(format.start),
+        }}}))
     }
 }
 
@@ -448,8 +431,8 @@ mod tests {
             let Ok(plan) = plan else { continue };
             let mut text = "{}".to_owned();
             if *has_reasoned == Some(false) {
-                let told = plan.grammar_start().unwrap();
-                let end = told["chat_template_kwargs"]["baton_reasoning_end"].as_str().unwrap();
+                let told = plan.reasoning_rules().unwrap();
+                let end = told["chat_template_kwargs"]["baton_reasoning"]["end"].as_str().unwrap();
                 text = format!("Hm{end}{text}");
             }
             let (mut parser, mut pieces) = (Parser::new(plan.setup), Vec::new());

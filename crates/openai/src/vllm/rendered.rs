@@ -9,6 +9,9 @@ use baton_runtime::FRAME_BYTES_MAX;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, json};
+
+use super::plan::Plan;
 
 /// What is rendered crosses to decode in one frame, with the prompt.
 const OPAQUE_BYTES_MAX: usize = FRAME_BYTES_MAX / 8;
@@ -30,11 +33,30 @@ pub(super) struct Rendered<'a> {
 }
 
 impl Rendered<'_> {
-    pub(super) fn set_budget(&mut self, tokens: Option<u64>) {
-        let tokens = to_raw_value(&tokens).expect("it is JSON");
+    /// Has `baton_kv` follow the answer's reasoning in vLLM's place, if a grammar or a budget hangs on it.
+    pub(super) fn hand_over_reasoning(&mut self, plan: &Plan, params: &SamplingParams) {
+        let has_grammar = params.structured_outputs.is_some();
+        if params.thinking_token_budget.is_some() {
+            self.set("thinking_token_budget", &Value::Null);
+        }
+        if self.reasoning_ended == Some(false) && (has_grammar || plan.thinking.is_some()) {
+            let rules = plan.reasoning_rules().map(|it| to_raw_value(&it).expect("it is JSON"));
+            (self.reasoning_ended, self.reasoning_parser_kwargs) = (Some(true), rules);
+            // vLLM asks for masks only if there is a grammar. The rules say that this one is not meant.
+            if !has_grammar {
+                self.set("structured_outputs", &json!({"json_object": true}));
+            }
+        } else if has_grammar {
+            // They have a client's variables, which must not pass for those rules.
+            self.reasoning_parser_kwargs = None;
+        }
+    }
+
+    fn set(&mut self, name: &str, value: &Value) {
+        let value = to_raw_value(value).expect("it is JSON");
         let mut params: BTreeMap<String, &RawValue> =
             serde_json::from_str(self.sampling_params.get()).expect("they have been read");
-        params.insert("thinking_token_budget".into(), &tokens);
+        params.insert(name.into(), &value);
         self.sampling_params = Cow::Owned(to_raw_value(&params).expect("it is JSON"));
     }
 
@@ -64,7 +86,6 @@ pub(super) struct Grammar {
 #[cfg(test)]
 mod tests {
     use baton_gateway::Code;
-    use serde_json::json;
 
     use super::*;
 

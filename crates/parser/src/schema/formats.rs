@@ -1,81 +1,140 @@
-//! The values of `format` that a schema may have.
+//! The values of `format` that a schema may have. The engine's grammar has the same patterns.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
-use super::{TooCostly, Walk};
+use idna::uts46::{AsciiDenyList, Hyphens, Uts46};
 
-macro_rules! date {
-    () => {
-        r"\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])"
-    };
+use super::regex::Regex;
+use super::{Budget, TooCostly, Walk};
+
+/// Text that IDNA 2008 forbids in a label and UTS 46 allows: RFC 5892, sections 2.6 and A.3 to A.9.
+const FORBIDDEN_IN_LABELS: &str = concat!(
+    r"[\u0640\u07fa\u302e\u302f\u3031-\u3035\u303b]|(^|[^l])\u00b7|\u00b7($|[^l])",
+    r"|\u0375($|[^\u0370-\u03ff\u1f00-\u1fff])|(^|[^\u0591-\u05f4])[\u05f3\u05f4]",
+    r"|^[^\u3041-\u30fa\u3400-\u9fff]*\u30fb[^\u3041-\u30fa\u3400-\u9fff]*$",
+    r"|[\u0660-\u0669].*[\u06f0-\u06f9]|[\u06f0-\u06f9].*[\u0660-\u0669]",
+);
+
+/// The pattern that a string of that format matches. Any other format is an annotation, or was refused.
+pub fn pattern_of_format(format: &str) -> Option<&'static str> {
+    static PATTERNS: LazyLock<BTreeMap<&str, String>> = LazyLock::new(patterns);
+    PATTERNS.get(format).map(String::as_str)
 }
-macro_rules! time {
-    () => {
-        r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)"
-    };
+
+fn patterns() -> BTreeMap<&'static str, String> {
+    let fourth = "(0[48]|[2468][048]|[13579][26])";
+    let day = r"(0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31";
+    let date = format!(r"(\d{{4}}-({day})|(\d\d{fourth}|({fourth}|00)00)-02-29)");
+    let time = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)";
+    let hours = r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)";
+    let duration = format!(r"P(\d+W|{hours}|(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)({hours})?)");
+
+    let (hex, byte) = (r"[\dA-Fa-f]", r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)");
+    let ipv4 = format!(r"({byte}\.){{3}}{byte}");
+    let ipv6 = ipv6(&format!("{hex}{{1,4}}"), &ipv4);
+    let host = r"[A-Za-z\d]+((-+|\.)[A-Za-z\d]+)*";
+    let atom = r"[\w!#$%&'*+/=?^`{|}~-]+";
+    let mailbox = format!(r#"({atom}(\.{atom})*|"([ !#-\[\]-~]|\\[ -~])*")"#);
+    let email = format!(r"{mailbox}@({host}|\[({ipv4}|[Ii][Pp][Vv]6:{ipv6})\])");
+
+    // RFC 3986.
+    let letter = |more: &str| format!(r"([\w.~!$&'()*+,;={more}-]|%{hex}{hex})");
+    let (user, name, step) = (letter(":"), letter(""), letter(":@"));
+    let literal = format!(r"\[({ipv6}|[Vv]{hex}+\.[\w.~!$&'()*+,;=:-]+)\]");
+    let (steps, query) = (format!("(/{}*)?", letter(":@/")), letter(":@/?"));
+    let rooted = format!(r"//({user}*@)?({literal}|{name}*)(:\d*)?{steps}|/({step}+{steps})?");
+    let (scheme, end) = (r"[A-Za-z][A-Za-z\d+.-]*:", format!(r"(\?{query}*)?(#{query}*)?"));
+    let uri = format!("{scheme}({rooted}|{step}+{steps})?{end}");
+    let relative = format!("{scheme}({step}+{steps})?|{}+{steps}", letter("@"));
+    let reference = format!("(({scheme})?({rooted})|{relative})?{end}");
+
+    // RFC 6570.
+    let variable = format!(r"(\w|%{hex}{hex})(\.?(\w|%{hex}{hex}))*(:[1-9]\d{{0,3}}|\*)?");
+    let text = format!(r#"[^\x00-\x20\x7f-\x9f"%<>\\^`{{|}}]|%{hex}{hex}"#);
+    let template = format!(r"({text}|\{{[+#./;?&=,!@|]?{variable}(,{variable})*\}})*");
+
+    let patterns = [
+        ("date-time", format!("{date}[Tt]{time}")),
+        ("date", date),
+        ("time", time.into()),
+        ("duration", duration),
+        ("email", email),
+        ("hostname", host.into()),
+        ("ipv4", ipv4),
+        ("ipv6", ipv6),
+        ("uuid", format!("{hex}{{8}}(-{hex}{{4}}){{3}}-{hex}{{12}}")),
+        ("uri", uri),
+        ("uri-reference", reference),
+        ("uri-template", template),
+    ];
+    patterns.into_iter().map(|(format, it)| (format, format!("^{it}$"))).collect()
 }
-macro_rules! after_scheme {
-    () => {
-        concat!(
-            r"(//([\w.~!$&'()*+,;=:%-]*@)?\[[\w.:]+\])?",
-            r"([\w.~!$&'()*+,;=:@/?-]|%[\dA-Fa-f]{2})*(#([\w.~!$&'()*+,;=:@/?-]|%[\dA-Fa-f]{2})*)?$"
-        )
+
+/// Eight groups, or fewer around a `::`. The last two may be written as an IPv4 address.
+fn ipv6(group: &str, ipv4: &str) -> String {
+    let up_to = |most: usize| match most {
+        0 => String::new(),
+        _ => format!("({group}(:{group}){{0,{}}})?", most - 1),
     };
+    let short = (0..8).map(|before| format!("|{}::{}", up_to(before), up_to(7 - before)));
+    let heads = (0..6).map(|before| format!("|{}::({group}:){{0,{}}}", up_to(before), 5 - before));
+    let (short, heads) = (String::from_iter(short), String::from_iter(heads));
+    format!("(({group}:){{7}}{group}{short}|(({group}:){{6}}{heads}){ipv4})")
 }
 
 impl Walk<'_> {
-    /// A format that is not listed here is an annotation, or was refused.
     pub(super) fn has_format(&mut self, format: &str, text: &str) -> Result<bool, TooCostly> {
-        let pattern = match format {
-            "ipv4" => return Ok(text.parse::<Ipv4Addr>().is_ok()),
-            "ipv6" => return Ok(text.parse::<Ipv6Addr>().is_ok()),
-            "date" => concat!("^", date!(), "$"),
-            "time" => concat!("^", time!(), "$"),
-            "date-time" => concat!("^", date!(), "T", time!(), "$"),
-            "duration" if text.ends_with(['P', 'T']) => return Ok(false),
-            "duration" => r"^P(\d+W|(\d+Y)?(\d+M)?(\d+D)?(T(\d+H)?(\d+M)?(\d+S)?)?)$",
+        let Some(pattern) = pattern_of_format(format) else { return Ok(true) };
+        self.spend(text.len() / 8)?;
+        if !finds(pattern, text) {
+            return Ok(false);
+        }
+        match format {
+            "time" => Ok(has_a_real_second(text)),
+            "date-time" => Ok(has_a_real_second(&text["2000-01-01T".len()..])),
+            "hostname" => self.is_in_dns(text),
             "email" => {
-                r"^[\w!#$%&'*+/=?^`{|}~-]+(\.[\w!#$%&'*+/=?^`{|}~-]+)*@[^\W_]+((-+|\.)[^\W_]+)*$"
+                let (mailbox, host) = text.rsplit_once('@').expect("it has matched");
+                Ok(text.len() <= 254 && mailbox.len() <= 64 && self.is_in_dns(host)?)
             }
-            "hostname" => r"^[^\W_]+((-+|\.)[^\W_]+)*$",
-            "uuid" => r"^[\dA-Fa-f]{8}(-[\dA-Fa-f]{4}){3}-[\dA-Fa-f]{12}$",
-            "uri-reference" if text.matches([':', '/', '?', '#']).next() != Some(":") => {
-                concat!("^", after_scheme!())
+            _ => Ok(true),
+        }
+    }
+
+    /// Whether DNS allows that name, by its lengths and by what its Punycode stands for.
+    fn is_in_dns(&mut self, host: &str) -> Result<bool, TooCostly> {
+        if host.len() > 253 || host.split('.').any(|label| label.len() > 63) {
+            return Ok(false);
+        }
+        for label in host.split('.').filter(|it| it.to_ascii_lowercase().starts_with("xn--")) {
+            self.spend(label.len())?;
+            let (text, verdict) =
+                Uts46::new().to_unicode(label.as_bytes(), AsciiDenyList::STD3, Hyphens::Check);
+            if verdict.is_err() || finds(FORBIDDEN_IN_LABELS, &text) {
+                return Ok(false);
             }
-            "uri" | "uri-reference" => concat!(r"^[A-Za-z][A-Za-z\d+.-]*:", after_scheme!()),
-            "uri-template" => {
-                r#"^([^\x00-\x20\x7f"'%<>\\^`{|}]|%[\dA-Fa-f]{2}|\{[+#./;?&=,!@|]?[\w%][\w%.,:*]*\})*$"#
-            }
-            _ => return Ok(true),
-        };
-        Ok(self.search(pattern, text)? == Some(true) && is_in_range(format, text))
+        }
+        Ok(true)
     }
 }
 
-/// The limits that a pattern does not show. `text` has matched that of its format.
-fn is_in_range(format: &str, text: &str) -> bool {
-    let number = |at: usize, digits: usize| text[at..at + digits].parse::<i32>().unwrap_or(0);
-    let minutes = |at| 60 * number(at, 2) + number(at + 3, 2);
-    match format {
-        "date" => {
-            let year = number(0, 4);
-            let days = match number(5, 2) {
-                2 => 28 + i32::from(year % 4 == 0 && (year % 100 != 0 || year % 400 == 0)),
-                4 | 6 | 9 | 11 => 30,
-                _ => 31,
-            };
-            number(8, 2) <= days
-        }
-        // A leap second is the last of a day in UTC.
-        "time" if number(6, 2) == 60 => {
-            let offset = |sign| text.find(sign).map_or(0, |at| minutes(at + 1));
-            (minutes(0) + 1 - offset('+') + offset('-')) % (24 * 60) == 0
-        }
-        "date-time" => is_in_range("date", &text[..10]) && is_in_range("time", &text[11..]),
-        "hostname" => text.len() <= 253 && text.split('.').all(|label| label.len() <= 63),
-        "email" => text.split_once('@').is_some_and(|(mailbox, host)| {
-            text.len() <= 254 && mailbox.len() <= 64 && is_in_range("hostname", host)
-        }),
-        _ => true,
-    }
+/// Searches with one of the patterns here. Their automata are small, so a thread keeps them, and no
+/// answer is charged for making them.
+fn finds(pattern: &'static str, text: &str) -> bool {
+    thread_local!(static REGEXES: RefCell<BTreeMap<&'static str, Regex>> = RefCell::default());
+    REGEXES.with_borrow_mut(|regexes| {
+        let free = &mut Budget(usize::MAX);
+        let read = || Regex::new(pattern, free).ok().flatten().expect("it is well formed");
+        regexes.entry(pattern).or_insert_with(read).is_match(text, free).is_ok_and(|it| it)
+    })
+}
+
+/// A leap second is the last of a day in UTC. `time` has matched the pattern of its format.
+fn has_a_real_second(time: &str) -> bool {
+    let number = |at: usize| time[at..at + 2].parse::<i32>().unwrap_or(0);
+    let minutes = |at| 60 * number(at) + number(at + 3);
+    let offset = |sign| time.find(sign).map_or(0, |at| minutes(at + 1));
+    number(6) < 60 || (minutes(0) + 1 - offset('+') + offset('-')) % (24 * 60) == 0
 }

@@ -14,8 +14,10 @@ use std::collections::BTreeMap;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
+pub use self::formats::pattern_of_format;
 pub(crate) use self::readings::misread_argument;
 use self::regex::Regex;
+pub use self::regex::in_rusts_syntax;
 pub(crate) use self::types::{Allowed, Argument, Types};
 pub(crate) use self::validator::{Failure, check, check_call};
 
@@ -41,8 +43,9 @@ struct Walk<'a> {
     budget: &'a mut Budget,
     depth: usize,
     regexes: BTreeMap<&'a str, Option<Regex>>,
-    /// The value was written under the schema's grammar, which has seen to what cannot be checked here.
-    had_grammar: bool,
+    /// Such as a pattern that cannot be read. Only a grammar can have seen to it.
+    has_met_unread_rule: bool,
+    has_met_unheld_rule: bool,
 }
 
 impl Budget {
@@ -63,7 +66,14 @@ impl Budget {
 
 impl<'a> Walk<'a> {
     fn new(root: &'a Value, budget: &'a mut Budget) -> Self {
-        Self { root, budget, depth: 0, regexes: BTreeMap::new(), had_grammar: true }
+        Self {
+            root,
+            budget,
+            depth: 0,
+            regexes: BTreeMap::new(),
+            has_met_unread_rule: false,
+            has_met_unheld_rule: false,
+        }
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), TooCostly> {
@@ -95,6 +105,7 @@ impl<'a> Walk<'a> {
             Some(known) => known,
             None => self.spend(pattern.len()).and_then(|()| Regex::new(pattern, self.budget))?,
         };
+        self.has_met_unread_rule |= regex.is_none();
         let verdict = regex.as_mut().map(|it| it.is_match(text, self.budget)).transpose();
         if self.regexes.len() < REGEXES_MAX {
             self.regexes.insert(pattern, regex);

@@ -12,6 +12,9 @@ use super::{Budget, TooCostly};
 const SPACES: &str =
     "\t-\r \u{a0}\u{1680}\u{202f}\u{205f}\u{3000}\u{feff}\u{2028}\u{2029}\u{2000}-\u{200a}";
 
+/// Of a surrogate pair, after its first `\u`.
+const PAIR_LETTERS: usize = r"d83e\udd80".len();
+
 const NFA_BYTES_MAX: usize = 1 << 20;
 
 /// How much of each kind of automaton is made in a step.
@@ -28,7 +31,7 @@ pub(super) struct Regex {
 impl Regex {
     /// `None` if the pattern cannot be read.
     pub(super) fn new(pattern: &str, budget: &mut Budget) -> Result<Option<Self>, TooCostly> {
-        let pattern = &translated(pattern);
+        let pattern = &in_rusts_syntax(pattern);
         budget.spend(pattern.len())?;
         let dfa = DFA::builder()
             .thompson(thompson::Config::new().nfa_size_limit(Some(NFA_BYTES_MAX)))
@@ -67,8 +70,8 @@ impl Regex {
     }
 }
 
-/// In the syntax of Rust's `regex`, where classes nest and have operators, and `\d` is not only ASCII.
-fn translated(pattern: &str) -> String {
+/// Respells a pattern for Rust's `regex`, where classes nest and have operators, and `\d` is not only ASCII.
+pub fn in_rusts_syntax(pattern: &str) -> String {
     let (mut rust, mut letters, mut is_in_class) =
         (String::new(), pattern.chars().peekable(), false);
     let literal = |letter: char| format!(r"\x{{{:x}}}", u32::from(letter));
@@ -83,9 +86,24 @@ fn translated(pattern: &str) -> String {
             (_, Some('w' | 'W')) => class("0-9A-Za-z_"),
             (_, Some('b')) if is_in_class => literal('\x08'),
             (_, Some(it @ ('b' | 'B'))) => format!(r"(?-u:\{it})"),
+            (_, Some('0')) if !letters.peek().is_some_and(char::is_ascii_digit) => literal('\0'),
+            (_, Some('c')) if let Some(it) = letters.next_if(char::is_ascii_alphabetic) => {
+                literal(char::from(it as u8 % 32))
+            }
+            (_, Some('u')) if let Some(it) = surrogate_pair(&letters) => {
+                letters.nth(PAIR_LETTERS - 1);
+                literal(it)
+            }
             (_, Some(it)) if it.is_ascii_alphanumeric() => format!(r"\{it}"),
             (_, Some(it)) => literal(it),
             ('[' | '&' | '~', _) if is_in_class => literal(letter),
+            ('.', _) if !is_in_class => r"[^\n\r\u2028\u2029]".into(),
+            // A brace that begins no count stands for itself.
+            ('{', _)
+                if !letters.peek().is_some_and(char::is_ascii_digit) && !takes_braces(&rust) =>
+            {
+                literal(letter)
+            }
             // It begins no range if a class follows it, and two are no operator.
             ('-', _) if is_in_class => {
                 let next = String::from_iter(letters.clone().take(2)).to_ascii_lowercase();
@@ -101,4 +119,14 @@ fn translated(pattern: &str) -> String {
         };
     }
     rust.replace("[^]", "(?s:.)")
+}
+
+fn takes_braces(start: &str) -> bool {
+    [r"\p", r"\P", r"\u", r"\x"].iter().any(|it| start.ends_with(it))
+}
+
+/// The letter that `rest` begins with, if that is two escapes of UTF-16 without the first `\u`.
+fn surrogate_pair(rest: &(impl Iterator<Item = char> + Clone)) -> Option<char> {
+    let pair = String::from_iter(rest.clone().take(PAIR_LETTERS));
+    serde_json::from_str(&format!(r#""\u{pair}""#)).ok().filter(|&it| it > '\u{ffff}')
 }

@@ -1,7 +1,7 @@
 //! Checks a value against its schema, as JSON Schema 2020-12 has it.
 //!
+//! It also reads the older drafts' lists of `items` and boolean bounds, as the engine's grammar does.
 //! A `pattern` that cannot be read is left to the grammar that held the value, if one did.
-//! `unevaluatedItems` looks only at the keywords beside it.
 
 use std::cmp::Ordering;
 use std::collections::HashSet;
@@ -10,6 +10,12 @@ use std::fmt;
 use serde_json::{Map, Number, Value};
 
 use super::{Budget, TooCostly, Types, Walk, items};
+
+/// A grammar does not hold the schemas within these, so it has seen to none of their patterns.
+#[rustfmt::skip]
+const UNHELD_KEYWORDS: [&str; 7] = [
+    "not", "if", "contains", "dependencies", "dependentSchemas", "unevaluatedItems", "unevaluatedProperties",
+];
 
 /// Its text ends the sentence "the value ...".
 pub(crate) enum Failure {
@@ -24,7 +30,10 @@ pub(crate) fn check(
     had_grammar: bool,
     budget: &mut Budget,
 ) -> Result<(), Failure> {
-    Walk { had_grammar, ..Walk::new(schema, budget) }.validate(schema, value)
+    let mut walk = Walk::new(schema, budget);
+    let verdict = walk.validate(schema, value);
+    let was_held = had_grammar && !walk.has_met_unheld_rule;
+    if walk.has_met_unread_rule && !was_held { Err(Failure::NeedsGrammar) } else { verdict }
 }
 
 /// An error ends the sentence "the call ...".
@@ -45,8 +54,9 @@ impl fmt::Display for Failure {
             Self::Broken { keyword, path } => {
                 write!(formatter, "breaks `{keyword}` at `${path:.200}`")
             }
-            Self::NeedsGrammar => formatter
-                .write_str("has a `pattern` that only a grammar can check, and none held it"),
+            Self::NeedsGrammar => formatter.write_str(
+                "has a `pattern` or a `$ref` that cannot be checked, and no grammar held it",
+            ),
             Self::TooCostly => formatter.write_str("is too costly to check against its schema"),
         }
     }
@@ -79,12 +89,13 @@ impl<'a> Walk<'a> {
             }
             for (keyword, rule) in schema.as_object().into_iter().flatten() {
                 walk.spend(1)?;
+                walk.has_met_unheld_rule |= UNHELD_KEYWORDS.contains(&keyword.as_str());
                 if !walk.holds(schema, keyword, rule, value)? {
                     return Err(broken(keyword));
                 }
             }
             match value {
-                Value::Array(list) => walk.validate_items(schema, list),
+                Value::Array(_) => walk.validate_items(schema, value),
                 Value::Object(_) => walk.validate_fields(schema, value),
                 _ => Ok(()),
             }
@@ -124,7 +135,10 @@ impl<'a> Walk<'a> {
             }
             ("$ref" | "$dynamicRef", _) => match self.resolve(rule)? {
                 Some(target) => self.validate(target, value).map(|()| true)?,
-                None => false,
+                None => {
+                    self.has_met_unread_rule = true;
+                    false
+                }
             },
             ("allOf", _) => {
                 list.iter().try_for_each(|it| self.validate(it, value)).map(|()| true)?
@@ -139,6 +153,10 @@ impl<'a> Walk<'a> {
                 let branch = if self.passes(rule, value)? { "then" } else { "else" };
                 self.passes(&schema[branch], value)?
             }
+            ("exclusiveMinimum" | "exclusiveMaximum", Value::Number(number)) if rule == true => {
+                let limit = schema[keyword["exclusive".len()..].to_lowercase()].as_number();
+                limit.is_none_or(|limit| holds_for_number(keyword, limit, number))
+            }
             (_, Value::Number(number)) => {
                 rule.as_number().is_none_or(|limit| holds_for_number(keyword, limit, number))
             }
@@ -147,8 +165,7 @@ impl<'a> Walk<'a> {
                 is_within(text.chars().count())
             }
             ("pattern", Value::String(text)) => {
-                let verdict = self.search(rule.as_str().unwrap_or_default(), text)?;
-                verdict.or(self.had_grammar.then_some(true)).ok_or(Failure::NeedsGrammar)?
+                self.search(rule.as_str().unwrap_or_default(), text)?.unwrap_or(true)
             }
             ("format", Value::String(text)) => {
                 self.has_format(rule.as_str().unwrap_or_default(), text)?
@@ -159,9 +176,9 @@ impl<'a> Walk<'a> {
                 self.count(values, |walk, it| Ok(!seen.insert(walk.canonical(it)?)))? == 0
             }
             ("contains", Value::Array(values)) => {
-                let count = self.count(values, |walk, it| Ok(walk.passes(rule, it)?))? as u64;
-                count >= schema["minContains"].as_u64().unwrap_or(1)
-                    && schema["maxContains"].as_u64().is_none_or(|most| count <= most)
+                let count = self.count(values, |walk, it| Ok(walk.passes(rule, it)?))? as f64;
+                count >= schema["minContains"].as_f64().unwrap_or(1.0)
+                    && schema["maxContains"].as_f64().is_none_or(|most| count <= most)
             }
             ("minProperties" | "maxProperties", Value::Object(fields)) => is_within(fields.len()),
             ("required", Value::Object(fields)) => self.has_all(fields, list)?,
@@ -177,11 +194,26 @@ impl<'a> Walk<'a> {
         })
     }
 
-    fn validate_items(&mut self, schema: &'a Value, values: &[Value]) -> Result<(), Failure> {
-        let rest = schema.get("items").unwrap_or(&schema["unevaluatedItems"]);
-        let first = items(schema, "prefixItems");
-        for (index, value) in values.iter().enumerate() {
-            let verdict = self.validate(first.get(index).unwrap_or(rest), value);
+    fn validate_items(&mut self, schema: &'a Value, array: &Value) -> Result<(), Failure> {
+        let (unevaluated, mut parts) = (schema.get("unevaluatedItems"), Vec::new());
+        if unevaluated.is_some() {
+            self.find_parts_that_hold(schema, array, &mut parts)?;
+        }
+        for (index, value) in array.as_array().into_iter().flatten().enumerate() {
+            let mut rule = rule_for_item(schema, index);
+            if rule.is_none() && unevaluated.is_some() {
+                let contains = |walk: &mut Self, part: &'a Value| {
+                    part.get("contains").map_or(Ok(false), |it| walk.passes(it, value))
+                };
+                let evaluates = |walk: &mut Self, part: &'a Value| {
+                    let has_a_rule = rule_for_item(part, index).or(part.get("unevaluatedItems"));
+                    Ok(has_a_rule.is_some() || contains(walk, part)?)
+                };
+                if !contains(self, schema)? && self.count(parts.iter().copied(), evaluates)? == 0 {
+                    rule = unevaluated;
+                }
+            }
+            let verdict = self.validate(rule.unwrap_or(&Value::Null), value);
             verdict.map_err(|it| it.within(|| format!("[{index}]")))?;
         }
         Ok(())
@@ -198,7 +230,10 @@ impl<'a> Walk<'a> {
                 self.validate(rule, &name.as_str().into())?;
             }
             let mut rules = self.rules_for(schema, name)?;
-            let has_a_rule = |walk: &mut Self, part| Ok(!walk.rules_for(part, name)?.is_empty());
+            let has_a_rule = |walk: &mut Self, part: &'a Value| {
+                Ok(part.get("unevaluatedProperties").is_some()
+                    || !walk.rules_for(part, name)?.is_empty())
+            };
             if rules.is_empty() && self.count(parts.iter().copied(), has_a_rule)? == 0 {
                 rules.extend(unevaluated);
             }
@@ -298,6 +333,16 @@ impl<'a> Walk<'a> {
         }
         Ok(true)
     }
+}
+
+/// The schema that an array's own keywords give to its item at that index.
+fn rule_for_item(schema: &Value, index: usize) -> Option<&Value> {
+    let [first, rest] = if schema["items"].is_array() {
+        ["items", "additionalItems"]
+    } else {
+        ["prefixItems", "items"]
+    };
+    items(schema, first).get(index).or(schema.get(rest))
 }
 
 fn holds_for_number(keyword: &str, limit: &Number, number: &Number) -> bool {

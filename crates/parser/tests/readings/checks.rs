@@ -36,13 +36,80 @@ fn a_strict_call_ends_only_if_it_keeps_to_its_schema() {
         [{"if": {"const": 1}, "else": {"const": 2}}, 1, 3], [{"$ref": "#/$defs/one"}, 1, 2],
         [{"properties": {"a": {"$ref": "file:///a.json"}}}, {}, {"a": 1}],
     ]);
+    assert_tells_apart(cases);
+    let why = objection(&json!({"items": {"type": "string"}}), &json!(["a", 1]), json!({}));
+    assert_eq!(why, "the call of `w` breaks `type` at `$.x[1]`");
+}
+
+/// Each case is a schema, a value that keeps to it, and one that does not.
+fn assert_tells_apart(cases: Value) {
     for case in cases.as_array().unwrap() {
         let objection = |value| objection(&case[0], value, json!({"one": {"const": 1}}));
         assert_eq!(objection(&case[1]), "", "{case}");
         assert!(objection(&case[2]).contains("breaks"), "{case}");
     }
-    let why = objection(&json!({"items": {"type": "string"}}), &json!(["a", 1]), json!({}));
-    assert_eq!(why, "the call of `w` breaks `type` at `$.x[1]`");
+}
+
+#[test]
+fn a_count_may_be_written_with_a_point() {
+    assert_tells_apart(json!([
+        [{"contains": {"const": 1}, "minContains": 2.0}, [1, 1], [1]],
+        [{"contains": {"const": 1}, "maxContains": 1.0}, [1], [1, 1]],
+    ]));
+}
+
+#[test]
+fn what_any_part_of_a_schema_has_evaluated_is_not_unevaluated() {
+    assert_tells_apart(json!([
+        [{"allOf": [{"prefixItems": [{}]}], "unevaluatedItems": false}, [1], [1, 2]],
+        [{"contains": {"const": 1}, "unevaluatedItems": false}, [1, 1], [1, 2]],
+        [{"anyOf": [{"unevaluatedItems": {"const": 1}}, {}], "unevaluatedItems": false}, [1], [2]],
+        [{"anyOf": [{"unevaluatedProperties": {"const": 1}}, {}], "unevaluatedProperties": false}, {"a": 1}, {"a": 2}],
+    ]));
+}
+
+#[test]
+fn an_older_drafts_tuples_and_bounds_are_checked() {
+    assert_tells_apart(json!([
+        [{"items": [{"const": 1}], "additionalItems": {"const": 2}}, [1, 2], [1, 1]],
+        [{"minimum": 1, "exclusiveMinimum": true}, 2, 1], [{"maximum": 1, "exclusiveMaximum": true}, 0, 1],
+    ]));
+}
+
+#[test]
+fn a_name_or_a_uri_keeps_to_all_of_its_syntax() {
+    let case = |format, right, wrong| json!([{"format": format}, right, wrong]);
+    assert_tells_apart(Value::from_iter([
+        case("hostname", "xn--bcher-kva.example", "xn--a.example"),
+        // A middle dot stands only between two of the letter l.
+        case("hostname", "xn--collecci-ioa91d.cat", "xn--ab-0ea.cat"),
+        case("email", r#""a b"@[192.0.2.1]"#, "a@xn--a.example"),
+        case("uri", "http://[::1.2.3.4]:80/", "http://a:b/"),
+        case("uri", "http://[v1.a]", "http://[1::2::3]"),
+        case("uri-reference", "//a@b", "//a@b@c"),
+        case("uri-template", "{a.b:12,c*}", "{a..b}"),
+        case("duration", "P1Y0M2D", "P1Y2D"),
+    ]));
+}
+
+#[test]
+fn content_succeeds_only_if_it_is_known_to_keep_to_the_rules_that_no_grammar_holds() {
+    let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
+    let fork =
+        |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
+    let forks = Value::from_iter((0..60).map(fork).chain([("60".into(), json!({}))]));
+    for (schema, text) in [
+        (json!({"$defs": forks, "not": link(0)}), "1"),
+        (json!({"not": {"$ref": "other.json"}}), "1"),
+        (json!({"contains": {"pattern": "(?=b)b"}}), r#"["a"]"#),
+        (json!({"uniqueItems": true}), "[1e999, 1e999]"),
+    ] {
+        let constraint = Some(Constraint::Schema(schema.to_string().into()));
+        assert!(
+            parse(Setup { constraint, ..Setup::default() }, text, End::Stop).1.is_err(),
+            "{text}"
+        );
+    }
 }
 
 #[test]

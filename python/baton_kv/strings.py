@@ -1,0 +1,83 @@
+"""Regular expressions for the strings that a schema allows, in JSON or as they are."""
+
+import re
+from typing import NamedTuple
+
+from ._matcher import finds, pattern_of_format, searching
+from .lark import Body, Rules, literal, repeated
+from .subschemas import Branch, counts_of, values_of
+
+# The rest of JSON Schema's formats, which the gateway cannot check. Any other is an annotation.
+UNCHECKED_FORMATS = ["json-pointer", "relative-json-pointer", "regex"]
+UNCHECKED_FORMATS += ["iri", "iri-reference", "idn-email", "idn-hostname"]
+
+REPEATED_GROUP = re.compile(r"\)[*+{]")
+
+HEX = "[0-9a-fA-F]"
+RAW_OR_SHORT = r'[^"\\\x00-\x1f]|\\["\\bfnrt]'
+BEYOND_ASCII = rf"\\u(00[89a-fA-F]{HEX}|0[1-9a-fA-F]{HEX}{{2}}|[1-9a-ce-fA-CE-F]{HEX}{{3}}"
+BEYOND_ASCII += rf"|[dD][0-7]{HEX}{{2}}|[dD][89abAB]{HEX}{{2}}\\u[dD][c-fC-F]{HEX}{{2}})"
+# In a listed string these stand as they are. A model that is led to one would escape them at random.
+PRINTABLE = re.compile(r"([ !#-\[\]-~]+)|(.)", re.DOTALL)
+
+
+class Spelling(NamedTuple):
+    is_json: bool
+    letter: Body
+    # One of a name that is not listed. It has no escape that could hide a listed name or a match.
+    letter_of_a_name: Body
+
+    def whole(self, body: Body) -> Body:
+        return rf'("\"" {body} "\"")' if self.is_json else body
+
+    def exactly(self, text: str) -> Body:
+        if not self.is_json:
+            return literal(text)
+        parts = [
+            literal(run) if run else searching(rf"^\u{{{ord(other):x}}}$", True)
+            for run, other in PRINTABLE.findall(text)
+        ]
+        return literal(f'"{text}"') if parts == [literal(text)] else self.whole(" ".join(parts))
+
+    def matching(self, pattern: str) -> Body:
+        return self.whole(searching(pattern, self.is_json))
+
+
+IN_JSON = Spelling(
+    is_json=True,
+    letter=rf"/{RAW_OR_SHORT}|{BEYOND_ASCII}|\\\/|\\u00[0-7]{HEX}/",
+    letter_of_a_name=rf"/{RAW_OR_SHORT}|{BEYOND_ASCII}|\\u00([01]{HEX}|7[fF])/",
+)
+BETWEEN_TAGS = Spelling(is_json=False, letter="/(?s:.)/", letter_of_a_name=r'/[^<>"\n]/')
+
+
+def strings(rules: Rules, branch: Branch, spelling: Spelling) -> Body:
+    least, most = counts_of(branch, "Length")
+    if most is not None and least > most:
+        return ""
+    patterns = _patterns_of(branch)
+    parts = [rules.once(spelling.matching, it) for it in patterns]
+    if least or most is not None or not parts:
+        parts.append(spelling.whole(repeated(rules.terminal(spelling.letter), least, most)))
+    # At each step llguidance must find a text that matches them all, and may run out of fuel.
+    if len(parts) > 1 and any(map(REPEATED_GROUP.search, patterns)):
+        rules.left_out.add("pattern")
+        del parts[1:]
+    return rules.terminal(" & ".join(parts))
+
+
+def is_any_string(branch: Branch) -> bool:
+    return counts_of(branch, "Length") == (0, None) and not _patterns_of(branch)
+
+
+def fits(text: str, branch: Branch) -> bool:
+    least, most = counts_of(branch, "Length")
+    is_within = least <= len(text) and (most is None or len(text) <= most)
+    return is_within and all(finds(it, text) for it in _patterns_of(branch))
+
+
+def _patterns_of(branch: Branch) -> list[str]:
+    formats = [it for it in values_of(branch, "format") if isinstance(it, str)]
+    if unchecked := next((it for it in formats if it in UNCHECKED_FORMATS), None):
+        raise ValueError(f"the `format` `{unchecked}` cannot be enforced")
+    return [*values_of(branch, "pattern"), *filter(None, map(pattern_of_format, formats))]
