@@ -46,13 +46,14 @@ def go_on_from_logs(core: Any) -> None:
 def _take_log(request: EngineCoreRequest) -> list[int]:
     """Cuts the log from the prompt. The request's limits then count from the answer's start."""
     params, tokens = request.sampling_params, request.prompt_token_ids
-    if not (params and params.extra_args and params.max_tokens and tokens):
+    if not (params and params.extra_args and params.max_tokens) or tokens is None:
         return []
     transfer = params.extra_args.get("kv_transfer_params")
     count = transfer.get(LOGGED) if isinstance(transfer, dict) else None
     if type(count) is not int or not 0 < count < len(tokens):
         return []
-    request.prompt_token_ids, log = tokens[:-count], list(tokens[-count:])
+    # From 0.36 on, they are an array of numpy's.
+    request.prompt_token_ids, log = tokens[:-count], [*map(int, tokens[-count:])]
     # From 0.34 on, the API server may have hashed the longer prompt.
     if hasattr(request, "block_hashes"):
         request.block_hashes = None
