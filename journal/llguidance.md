@@ -20,7 +20,7 @@ Instances are counted for the schemas that the old layer and plain llguidance bo
 
 † From a study before the work, on the 11,338 instances that all of its options accepted.
 
-RESULTS
+Over all schemas, no invalid instance ends as a success: the gateway fails each that the grammar allows.
 
 llguidance's authors keep MaskBench, and have put instances in the order that it wants, so that column flatters every option with an order.
 
@@ -41,7 +41,7 @@ The old layer had the opposite rule, and refused or narrowed whatever xgrammar c
 | Part | What it gains by itself |
 |---|---|
 | Unlisted properties | Most of the old layer's 465 |
-| Flags in a rule's parameter, for optional properties | Reversed instances that pass: REVERSED |
+| Flags in a rule's parameter, for optional properties | Reversed instances that pass: 4,500 of 13,200, where one order lets 400 pass |
 | A class's escapes (`matcher/src/patterns.rs`) | The last 7 of the 92 |
 | Bands of a mantissa's place (`ranges.py`) | `1500e-9`, with the bounds still held |
 
