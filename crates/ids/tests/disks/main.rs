@@ -21,7 +21,7 @@ use baton_protocol::{BlockHash, PromptDigest, Seat, Tenant};
 use baton_protocol::{BodyDigest, CallerId, Class, Finish, LocalTime, NodeId, Origin};
 use tempfile::TempDir;
 
-const TABLE: TableId = TableId(0x5a3b_1e);
+const TABLE: TableId = TableId(0x005a_3b1e);
 
 /// A sample has all of the same things twice: in its snapshot, and in the entries that follow.
 const PARTS: [u64; 2] = [100, 200];

@@ -35,7 +35,7 @@ impl World {
     /// Has the leader commit the commands, within `limit`, and returns their outcomes.
     #[track_caller]
     fn execute(&mut self, limit: u64, commands: Vec<Command>) -> Vec<Outcome> {
-        let (first, [leader]) = (self.next_command, self.from_leader());
+        let (first, [leader]) = (self.next_command, self.leader_first());
         let calls = calls_with(TABLE, first, commands);
         calls.for_each(|call| self.replica_mut(leader).handle_call(GATEWAY.0, call));
         self.replies = Some(Vec::new());
@@ -69,7 +69,7 @@ fn a_leader_whose_disk_hangs_goes_on_committing_and_hands_over() {
     for (replicas, seed) in [3, 5].into_iter().flat_map(|it| (0..20).map(move |seed| (it, seed))) {
         let mut world = World::new(Conditions::of(replicas), seed);
         world.run(200 + seed);
-        let [hung] = world.from_leader();
+        let [hung] = world.leader_first();
         world.hang(hung);
         assert!(world.longest_stall(500) <= IDLE_STALL_MAX, "{replicas} replicas, seed {seed}");
         assert!(world.leader().is_some_and(|it| it != hung));
@@ -99,7 +99,7 @@ fn a_leader_outlasts_a_hang_of_every_disk_and_commits_nothing_meanwhile() {
 fn a_table_whose_every_sync_takes_300_ms_keeps_its_leader_and_elects_the_next() {
     for (replicas, seed) in [3, 5].into_iter().flat_map(|it| (0..30).map(move |seed| (it, seed))) {
         let mut world = World::idle(Conditions::of(replicas), seed);
-        let [leader] = world.from_leader();
+        let [leader] = world.leader_first();
         let term = world.replica(leader).standing().unwrap().term;
         world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(300));
         (0..8).for_each(|name| _ = world.execute(650, answer(name, &[0; 4])));
@@ -122,7 +122,7 @@ fn compaction_bounds_every_disk_and_pauses_no_leader() {
         conditions.settings.compact_after_bytes = 64 << 10;
         let mut world = World::idle(conditions, 0);
         world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(2));
-        let [leader] = world.from_leader();
+        let [leader] = world.leader_first();
         for name in 0..2_000 {
             world.execute(35, answer(name, &[1; 4096]));
             assert!(world.replica(leader).member.as_ref().unwrap().is_fit_to_lead());

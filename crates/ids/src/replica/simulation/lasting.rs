@@ -20,7 +20,7 @@ fn one_round_of_elections_replaces_a_leader_whichever_followers_have_its_last_en
         for (replicas, ahead) in [(3, 1), (3, 2), (5, 2), (5, 4)] {
             let mut world = World::new(Conditions::of(replicas).with_timeout(timeout), 0);
             world.recover();
-            let places = world.from_leader::<5>();
+            let places = world.leader_first::<5>();
             let behind = (1..replicas).filter(|&it| it != ahead);
             world.cuts = behind.map(|it| (places[0], places[it])).collect();
             world.run(timeout / 2);
@@ -38,7 +38,7 @@ fn a_donor_that_alone_has_the_last_entries_takes_the_lead() {
         world.conditions.opens_per_call = 0;
         world.run(1_500);
         let ([leader], donor) =
-            (world.from_leader(), world.replica(4).taking.copying().map(|it| it.donor));
+            (world.leader_first(), world.replica(4).taking.copying().map(|it| it.donor));
         world.cuts = (0..4).filter(|&it| it != donor.unwrap()).map(|it| (leader, it)).collect();
         world.run(40);
         world.machines[leader].runs_at = NEVER;
@@ -94,7 +94,7 @@ fn links_that_are_slower_than_the_election_timeout_do_not_cost_the_table() {
 #[test]
 fn a_leader_that_hears_its_followers_ever_later_is_replaced() {
     let mut world = World::of(5);
-    let [slow] = world.from_leader();
+    let [slow] = world.leader_first();
     for step in 0..5000 {
         world.latencies[slow] = (step / 25).min(130);
         world.step();

@@ -31,7 +31,7 @@ fn assert_only_these_break(mistakes: &[Mistake], story: fn(World)) {
 
 /// Three replicas commit, and the last `forgetful` of them get old disks. The leader is then cut off.
 fn commit_and_forget(world: &mut World, forgetful: usize) -> [usize; 5] {
-    let ordinals @ [leader, .., fourth, fifth] = world.from_leader::<5>();
+    let ordinals @ [leader, .., fourth, fifth] = world.leader_first::<5>();
     let forgetful = &ordinals[3 - forgetful..3];
     let images = Vec::from_iter(forgetful.iter().map(|&it| world.machines[it].disk.clone()));
     [fourth, fifth].into_iter().for_each(|it| world.isolate(it));
@@ -72,7 +72,7 @@ fn two_old_disks_do_not_vouch_for_each_other() {
 #[test]
 fn an_old_disk_does_not_add_up_answers_from_before_and_after_another_was_lost() {
     let mut world = World::of(5);
-    let image = world.machines[world.from_leader::<1>()[0]].disk.clone();
+    let image = world.machines[world.leader_first::<1>()[0]].disk.clone();
     let [leader, first, second, ..] = commit_and_forget(&mut world, 2);
     world.run(100);
     world.cuts = vec![(leader, second), (first, second)];
@@ -98,7 +98,7 @@ fn an_old_disk_votes_for_no_log_that_lacks_what_it_was_told_of() {
 /// While the leader and one follower are paused, a third stands. One votes for it, forgets that, and
 /// then helps the old leader to commit. The last vote comes before or after all that.
 fn vote_and_forget(mut world: World, is_last_vote_late: bool) {
-    let [leader, follower, candidate, forgetful, last] = world.from_leader();
+    let [leader, follower, candidate, forgetful, last] = world.leader_first();
     world.conditions.opens_per_call = 0;
     world.run_until(1_000, |world| {
         let mut ends = world.running().map(|it| it.store.synced().map(|it| it.last));
@@ -174,7 +174,7 @@ fn random_faults_find_the_mistakes_that_need_no_rare_order_of_messages() {
 fn a_follower_that_forgets_within_one_life_rejoins_once_its_leader_shows_that() {
     let conditions = Conditions { mistake: Some(Mistake::TrustAnyProof), ..Conditions::of(3) };
     let mut world = World::new(conditions, 0);
-    let [_, follower] = world.from_leader();
+    let [_, follower] = world.leader_first();
     let (image, life) =
         (world.machines[follower].disk.clone(), world.replica(follower).lives[follower]);
     world.run(1_000);

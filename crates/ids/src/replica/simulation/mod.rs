@@ -178,7 +178,7 @@ impl World {
 
     /// The leader, and then the others.
     #[track_caller]
-    fn from_leader<const N: usize>(&self) -> [usize; N] {
+    fn leader_first<const N: usize>(&self) -> [usize; N] {
         let leader = self.leader().expect("one leads");
         std::array::from_fn(|it| (leader + it) % self.machines.len())
     }

@@ -87,7 +87,7 @@ fn three_lost_disks_stop_the_table_until_an_operator_trusts_the_other_two() {
     for is_damaged in [false, true] {
         let mut world = World::of(5);
         world.run(500);
-        let [_, lost @ .., _] = world.from_leader::<5>();
+        let [_, lost @ .., _] = world.leader_first::<5>();
         for ordinal in lost {
             let disk = world.forget(ordinal, 0);
             while is_damaged && disk.start(Settings::new(ordinal, 5), 0).unwrap().table().is_some()
@@ -109,7 +109,7 @@ fn three_lost_disks_stop_the_table_until_an_operator_trusts_the_other_two() {
 fn a_replica_that_was_given_up_drops_what_only_it_had_when_it_returns() {
     for has_proof in [false, true] {
         let mut world = World::of(3);
-        let [leader, lost, behind] = world.from_leader();
+        let [leader, lost, behind] = world.leader_first();
         world.isolate(behind);
         world.run(2_000);
         world.kill(leader, NEVER);
@@ -141,7 +141,7 @@ fn a_disk_of_another_table_takes_no_part_and_says_so() {
         other.ordinals().for_each(|it| other.kill(it, 0).cut_power());
     }
     let mut world = World::of(5);
-    let [leader, victim] = world.from_leader();
+    let [leader, victim] = world.leader_first();
     world.judge.ignores = Some(victim);
     world.forget(victim, 0).roll_back(&other.machines[victim].disk);
     world.run(3_000);
@@ -186,7 +186,7 @@ fn a_new_table_replaces_one_that_is_discarded() {
 fn a_leader_or_a_follower_with_a_disk_of_any_age_catches_up() {
     for (place, age) in [0, 1].into_iter().flat_map(|it| [30, 100, 20_000].map(|age| (it, age))) {
         let mut world = World::of(3);
-        let restored = world.from_leader::<2>()[place];
+        let restored = world.leader_first::<2>()[place];
         let image = world.machines[restored].disk.clone();
         world.run(age);
         world.forget(restored, 0).roll_back(&image);
