@@ -58,7 +58,7 @@ Simulated, 600 kills of the leader and 300 power cuts in each row. Times are unt
 | 5 | 300 | 1 to 2 | 1,086, 1,121 | 1 | 2,449, 2,541 |
 
 Two more things went wrong. While every disk hung, the leader went on writing empty entries, so up to 13 s of table time passed with no table. It now stops after half a second.
-And the library sends a follower's next 32 KB again at every heartbeat until it has an answer. On a link of 200 KB/s the queue grew to over a minute, and 6 of 4,500 seeds never recovered. Most of those repeats are now dropped, and none of the next 27,500 failed so.
+And the library sends a follower's next 32 KB again at every heartbeat until it has an answer. On a link of 200 KB/s the queue grew to over a minute, and 7 of 4,500 seeds failed. The five that were looked at had all stalled behind that queue. Most of those repeats are now dropped, and none of the next 27,500 failed so.
 
 `baton ids --faults` lets `POST /fault` slow or hang a real replica's syncs. `end_to_end/bad_disks.rs` times P2 and P5 under both.
 

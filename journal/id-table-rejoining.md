@@ -18,7 +18,7 @@ Raft always does, and loses commits to one disk that is old. The table must surv
 | Ask for the highest life, and then announce the next | One step. A life is a count and a random number, and a replica that hears of a later one of its own takes the next | Two starts from one old disk still differ, and it saves a sync |
 | Questions and answers | Every hello has the last state that its sender has synced | There is nothing to repeat or to time out |
 | Every start asks | Not if the proof in the machine's memory matches its disk | One restart beside a lost zone would otherwise stop the table |
-| The proof equals the disk | Or the disk has one more frame of the same life, which is then dropped | A busy replica is nearly always killed between a write and its proof. Nobody was told of that frame, and its sync may have failed |
+| The proof equals the disk | Or the disk has one more frame of the same life, which is then dropped | A busy replica is often killed between a write and its proof. Nobody was told of that frame, and its sync may have failed |
 | All four others are enough | Only if a majority of the disks have the table, and all answers show one moment | The first makes three lost disks stop the table. The second is the bug below |
 
 **`init`** keeps nothing. It surveys the replicas, and directs each only if its survey still holds. Ordinal 0 alone takes a new name, so several commands at once found one table.
