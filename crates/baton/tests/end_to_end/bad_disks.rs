@@ -127,7 +127,8 @@ fn no_delivered_token_is_lost_though_every_replica_is_killed_again_and_again() {
 
 #[test]
 fn a_damaged_disk_counts_as_empty_and_is_filled_again() {
-    let harms: [(_, fn(&mut Vec<u8>)); 3] = [
+    type Harm = fn(&mut Vec<u8>);
+    let harms: [(_, Harm); 3] = [
         ("log-", |bytes| bytes[40] ^= 1),
         ("snapshot-", |bytes| bytes[33] ^= 1),
         ("snapshot-", |bytes| _ = bytes.pop()),
