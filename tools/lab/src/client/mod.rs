@@ -117,7 +117,7 @@ impl Client {
             key: &self.target.keys[tenant.0 as usize % self.target.keys.len()],
             class,
             conduct,
-            recorder: recorder,
+            recorder,
         };
         let work = async {
             if call.conduct.leaves_alone() {
