@@ -66,10 +66,12 @@ class Node(Server):
 
 
 class Table(Node):
-    """An ID table of one replica. Once it is ready, it has been told that no gateway is missing."""
+    """An ID table of one replica. Once it is ready, it has been founded and confirmed."""
 
     def __init__(self, logs: Path, cores: Sequence[int] = ()) -> None:
-        super().__init__("ids-0", logs, "--ordinal=0", f"--data-dir={tempfile.mkdtemp(dir=logs)}", cores=cores)
+        logs.mkdir(parents=True, exist_ok=True)
+        folders = (f"--{it}-dir={tempfile.mkdtemp(dir=logs)}" for it in ("data", "run"))
+        super().__init__("ids-0", logs, "--ordinal=0", *folders, cores=cores)
         self.flag = f"--ids={self.address}"
         self.command.append(self.flag)
 

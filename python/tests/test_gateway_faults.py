@@ -19,7 +19,7 @@ import jsonschema
 import pytest
 from clients import Json, chat, in_background, prose, salted, user
 from fleet import BLOCK_TOKENS, MODEL, Vllm, wait_until
-from gateway import Control, Fleet, Judge, Stream, behind_gateways, engine, plainly
+from gateway import Control, Fleet, Judge, Node, Stream, behind_gateways, engine, plainly
 
 # Three ordinary prompts fill a decode's pool.
 DECODE_PAGES = 9
@@ -168,8 +168,8 @@ def expect_promises(fleet: Fleet, judge: Judge, streams: list[Stream], *also: st
     wait_until(lambda: all(map(is_idle, living)), "pages were back", 60)
     assert sum(vllm.metrics().sum("baton_seal_failures_total") for vllm in living) == 0
     judge.expect(streams, *REFUSED, *ENDED_EARLY, *also)
-    # A plain stream that has begun goes on, whatever becomes of its worker.
-    assert not [it for it in streams if it.text and it.error in REFUSED and it.tenant != "trips"]
+    # A stream that has begun goes on, whatever becomes of its worker.
+    assert not [it for it in streams if it.text and it.error in REFUSED]
     assert judge.control
     began, ended = min(it.sent_at for it in streams), max(it.ended_at for it in streams)
     if (share := judge.control.void_share(began, ended)) > 0.05:
@@ -269,16 +269,20 @@ def test_a_cancel_does_not_wait_for_a_vllm_to_read_its_request(fleet: Fleet, jud
 def test_a_duplicate_at_another_gateway_gets_the_same_sample(fleet: Fleet, judge: Judge) -> None:
     first, second = (gateway.api for gateway in fleet.gateways)
     streams: list[Stream] = []
+    overlaps = 0
     with ThreadPoolExecutor() as pool:
-        while not any(stream.error == "superseded" for stream in streams):
+        while overlaps < 2:
             assert len(streams) < 40
             original = begin(streams, story(temperature=1))
             reading = pool.submit(original.read, first)
             while not (original.text or reading.done()):
                 time.sleep(0.05)
-            streams.append(Stream(original.request, id=original.id).insist([second]))
-            assert streams[-1].text.startswith(reading.result().text)
-    judge.expect(streams, "sampled", "superseded", *REFUSED)
+            streams.append(duplicate := Stream(original.request, id=original.id).insist([second]))
+            if reading.result().text:
+                assert (original.error, original.usage["completion_tokens"]) == ("", 100)
+                assert (duplicate.text, duplicate.usage) == (original.text, original.usage)
+                overlaps += duplicate.first_token_at < original.ended_at
+    judge.expect(streams, "sampled", *REFUSED)
 
 
 def first_tokens(stream: Stream, api: str, count: int) -> Stream:
@@ -339,10 +343,9 @@ def test_answers_resume_after_their_gateway_is_killed(fleet: Fleet, judge: Judge
         doomed.kill()
     resumed = [it for it in streams if it.connections > 1]
     assert any(it.tenant == "temperature-1" for it in resumed)
-    # A replay is no resume, and one of a pair may refuse it while the other is away.
     for stream in resumed:
         replay = Stream(stream.request, stream.tenant, stream.id).read(other.api)
-        assert replay.text == stream.text or replay.status in (429, 503)
+        assert replay.text == stream.text or replay.status == 429
     doomed.start()
     doomed.wait_until_ready()
     for stream in resumed:
@@ -352,11 +355,13 @@ def test_answers_resume_after_their_gateway_is_killed(fleet: Fleet, judge: Judge
     expect_promises(fleet, judge, streams, "sampled", "broken")
 
 
-@pytest.mark.parametrize("kind", ["gateways", "workers"])
+@pytest.mark.parametrize("kind", ["gateways", "workers", "table", "all"])
 def test_an_answer_outlives_all_nodes_of_a_kind_if_they_restart_in_place(
     fleet: Fleet, kind: str
 ) -> None:
-    api, nodes = fleet.gateways[0].api, getattr(fleet, kind)
+    kinds = {"table": [fleet.table], "workers": fleet.workers, "gateways": fleet.gateways}
+    nodes: list[Node] = [it for name in kinds if kind in (name, "all") for it in kinds[name]]
+    api = fleet.gateways[0].api
     stream = begin([], story(temperature=1.5) | {"max_tokens": 300})
     with ThreadPoolExecutor() as pool:
         pool.submit(stream.insist, [api])
@@ -369,6 +374,7 @@ def test_an_answer_outlives_all_nodes_of_a_kind_if_they_restart_in_place(
     for node in nodes:
         node.wait_until_ready()
     assert (stream.error, stream.usage["completion_tokens"]) == ("", 300)
+    assert Stream(stream.request, id=stream.id).insist([fleet.gateways[1].api]).text == stream.text
 
 
 def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
