@@ -56,7 +56,7 @@ static_resources:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router
 
   clusters:
-    # With two zones of three lost, the last is cut off too, and still serves the requests that bring no ID.
+    # If every gateway lacks something, such as the ID table, requests go to those that can serve the most.
     - name: requests
       lb_policy: CLUSTER_PROVIDED
       common_lb_config: &never-panic
@@ -65,14 +65,14 @@ static_resources:
         name: envoy.clusters.aggregate
         typed_config:
           "@type": type.googleapis.com/envoy.extensions.clusters.aggregate.v3.ClusterConfig
-          clusters: [zones, last-zone]
+          clusters: [zones, last-resort]
 
     - name: zones
       type: STRICT_DNS
       lb_policy: LEAST_REQUEST
       load_assignment: &gateways
         cluster_name: gateways
-        # So that `last-zone` gets no request while any gateway is healthy here.
+        # So that `last-resort` gets no request while any gateway is healthy here.
         policy: {overprovisioning_factor: 100000}
         endpoints:
           - lb_endpoints:
@@ -99,7 +99,7 @@ static_resources:
       health_checks:
         - {http_health_check: {path: /health/zone}, timeout: 2s, interval: 0.5s, no_traffic_interval: 0.5s, unhealthy_threshold: 1, healthy_threshold: 1}
 
-    - name: last-zone
+    - name: last-resort
       type: STRICT_DNS
       lb_policy: LEAST_REQUEST
       load_assignment: *gateways
@@ -108,7 +108,7 @@ static_resources:
       circuit_breakers: *limits
       typed_extension_protocol_options: *http2
       health_checks:
-        - {http_health_check: {path: /health}, timeout: 2s, interval: 0.5s, no_traffic_interval: 0.5s, unhealthy_threshold: 1, healthy_threshold: 1}
+        - {http_health_check: {path: /in-service}, timeout: 2s, interval: 0.5s, no_traffic_interval: 0.5s, unhealthy_threshold: 1, healthy_threshold: 1}
 
     # A gateway that fails /health may still have streams to end.
     - name: cancels

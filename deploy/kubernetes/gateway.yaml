@@ -55,10 +55,13 @@ spec:
             - {name: calls, containerPort: 7000}
             - {name: admin, containerPort: 7001}
             - {name: http, containerPort: 8000}
-          # Not /health: with no worker in reach, a gateway must still get its cancels.
+          # Not /health, which would empty the Service when all gateways lack the same thing.
           readinessProbe:
             httpGet: {path: /in-service, port: admin}
-            periodSeconds: 2
+            # A gateway that refuses what others can serve must leave within 2 s.
+            periodSeconds: 1
+            failureThreshold: 1
+            timeoutSeconds: 3
           # Not /health, which fails for reasons that a restart would not cure.
           livenessProbe:
             httpGet: {path: /metrics, port: admin}

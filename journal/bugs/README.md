@@ -453,3 +453,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A budget for thinking counted from a quoted tag, or not at all](a-budget-counted-from-a-quoted-tag.md)
 - [The gateway's check passed invalid values, and failed valid ones](gaps-in-the-check-of-a-schema.md)
 - [A restored replica that voted](a-restored-replica-that-voted.md)
+- [One sick gateway took every request](one-sick-gateway-took-every-request.md)

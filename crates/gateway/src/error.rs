@@ -113,8 +113,6 @@ impl Error {
         Code::Unavailable.because("No token came in time. Retry the request.");
     pub(crate) const UNCOMMITTED: Self = Code::Unavailable
         .because("The ID table does not answer, so this answer cannot go on. Resume it later.");
-    pub const CUT_OFF: Self = Code::Unavailable
-        .because("This gateway is cut off from the other zones. Retry through another.");
     pub(crate) const LEASE_LOST: Self =
         Code::Unavailable.because("This gateway has lost its lease. Retry through another.");
     pub(crate) const MODEL_GONE: Self = Code::Unavailable

@@ -104,10 +104,13 @@ spec:
             - {name: calls, containerPort: 7000}
             - {name: admin, containerPort: 7001}
             - {name: http, containerPort: 8000}
-          # Not /health: with no worker in reach, a gateway must still get its cancels.
+          # Not /health, which would empty the Service when all gateways lack the same thing.
           readinessProbe:
             httpGet: {path: /in-service, port: admin}
-            periodSeconds: 2
+            # A gateway that refuses what others can serve must leave within 2 s.
+            periodSeconds: 1
+            failureThreshold: 1
+            timeoutSeconds: 3
           # It opens no port until the renderer has given it the vocabulary.
           startupProbe:
             httpGet: {path: /metrics, port: admin}

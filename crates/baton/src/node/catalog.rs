@@ -162,7 +162,13 @@ impl Cataloguer {
         self.runtime.spawn(async move {
             let mut vllm = vllm;
             loop {
-                vllm = Arc::new(vllm.successor().await);
+                let report = |has_one| {
+                    cataloguer.driver.inspect(|shell| shell.set_has_renderer(&name, has_one));
+                };
+                vllm = tokio::select! {
+                    next = vllm.successor() => Arc::new(next),
+                    () = vllm.watch_renderers(report) => unreachable!("a watch never ends"),
+                };
                 tracing::info!(model = &*name, "its renderers have a new template or new parsers");
                 cataloguer.state.lock().tokenizers.insert(name.clone(), kind(vllm.clone()));
                 cataloguer.publish();

@@ -4,9 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use baton_ids::shell::{LinkEvent, keep_link};
-use baton_protocol::{MessageKind, Reply, peer};
+use baton_protocol::{MessageKind, Reply};
 use baton_runtime::{Driver, Pump, Purpose, Secret, net};
-use tokio::net::TcpListener;
 
 use super::GatewayShell;
 use super::replica_watch::ReplicaWatch;
@@ -69,10 +68,4 @@ pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
         };
         tokio::spawn(keep_link(addresses.clone(), ordinal, secret, on_event));
     }
-}
-
-/// Shakes hands with whoever dials, and hangs up. That shows an operator that this gateway runs. Never returns.
-pub async fn answer_probes(listener: TcpListener, secret: Secret) {
-    let hang_up = |_| async { io::ErrorKind::ConnectionAborted.into() };
-    net::serve(listener, secret, Purpose::Calls(peer::GATEWAY.0), hang_up).await;
 }

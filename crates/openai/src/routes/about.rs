@@ -1,5 +1,6 @@
 //! The routes that describe this gateway: its models and its health.
 
+use baton_gateway::shell::HealthCheck;
 use baton_gateway::{Code, Error};
 use serde_json::{Value, json};
 
@@ -12,6 +13,16 @@ fn card(CatalogEntry { name, model, .. }: &CatalogEntry) -> Value {
     json!({"id": name, "object": "model", "created": 0, "owned_by": "baton", "type": "model",
         "display_name": name, "created_at": "1970-01-01T00:00:00Z", "lifecycle": "active",
         "max_model_len": model.as_ref().and_then(|it| it.context_tokens())})
+}
+
+pub(super) fn health_check_at(path: &str) -> Option<HealthCheck> {
+    match path {
+        "/health" => Some(HealthCheck::Ready),
+        "/health/zone" => Some(HealthCheck::Preferred),
+        "/health/cancels" => Some(HealthCheck::Cancels),
+        "/in-service" => Some(HealthCheck::InService),
+        _ => None,
+    }
 }
 
 impl Api {
@@ -27,25 +38,19 @@ impl Api {
         json!({"object": "list", "data": cards, "has_more": false, "first_id": first, "last_id": last})
     }
 
-    pub(super) async fn health(&self) -> Result<Response, Error> {
-        if self.gateway.is_ready().await {
-            Ok(json(r#"{"status":"ok"}"#.into()))
-        } else {
-            Err(Code::Unavailable
-                .because("This gateway is starting or stopping, or has no workers."))
+    pub(super) async fn health(&self, check: HealthCheck) -> Result<Response, Error> {
+        if self.gateway.passes(check).await {
+            return Ok(json(r#"{"status":"ok"}"#.into()));
         }
-    }
-
-    pub(super) async fn health_of_zone(&self) -> Result<Response, Error> {
-        if self.gateway.is_isolated().await { Err(Error::CUT_OFF) } else { self.health().await }
-    }
-
-    pub(super) async fn health_for_cancels(&self) -> Result<Response, Error> {
-        if self.gateway.takes_cancels().await {
-            Ok(json(r#"{"status":"ok"}"#.into()))
-        } else {
-            Err(Code::Unavailable
-                .because("This gateway has no lease from the ID table, or is stopping."))
-        }
+        Err(Code::Unavailable.because(match check {
+            HealthCheck::Ready => {
+                "This gateway is starting or stopping, or lacks workers, a renderer or its usage log."
+            }
+            HealthCheck::Preferred => "There are requests that this gateway cannot serve.",
+            HealthCheck::InService => {
+                "This gateway is starting or stopping, or another can serve more."
+            }
+            HealthCheck::Cancels => "This gateway has no lease from the ID table, or is stopping.",
+        }))
     }
 }

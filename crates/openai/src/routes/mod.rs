@@ -15,7 +15,7 @@ mod usage;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::shell::Dispatcher;
+use baton_gateway::shell::{Dispatcher, HealthCheck};
 use baton_gateway::{Code, Error, Maker, Terms};
 use baton_protocol::table::Id;
 use baton_protocol::{Account, Tenant, Weight};
@@ -24,6 +24,7 @@ use http::request::Parts;
 use http::{HeaderName, Method};
 use percent_encoding::percent_decode_str;
 
+use self::about::health_check_at;
 use self::cancel::Cancel;
 use self::head::Generate;
 pub(crate) use self::refusal::Refusal;
@@ -35,6 +36,9 @@ use crate::parse_queue::ParseQueue;
 use crate::parsers::Parsers;
 use crate::vllm::TOKENIZE;
 use crate::{ApiKeys, Catalog, headers};
+
+const NO_SUCH_ROUTE: Error =
+    Code::NoSuchRoute.because("No such route. Try POST /v1/chat/completions.");
 
 /// Each thread has one.
 pub(crate) struct Api {
@@ -65,9 +69,7 @@ enum Route {
     Cancel(Cancel),
     Models,
     Model(String),
-    Health,
-    HealthForCancels,
-    HealthOfZone,
+    Health(HealthCheck),
 }
 
 impl Api {
@@ -119,10 +121,10 @@ impl Api {
                 tenant?;
                 Ok(Route::Model(percent_decode_str(name).decode_utf8_lossy().into()))
             }
-            (&Method::GET | &Method::HEAD, "/health", ..) => Ok(Route::Health),
-            (&Method::GET | &Method::HEAD, "/health/cancels", ..) => Ok(Route::HealthForCancels),
-            (&Method::GET | &Method::HEAD, "/health/zone", ..) => Ok(Route::HealthOfZone),
-            _ => Err(Code::NoSuchRoute.because("No such route. Try POST /v1/chat/completions.")),
+            (&Method::GET | &Method::HEAD, ..) => {
+                health_check_at(path).map(Route::Health).ok_or(NO_SUCH_ROUTE)
+            }
+            _ => Err(NO_SUCH_ROUTE),
         }
     }
 
@@ -143,11 +145,7 @@ impl Api {
             }
             Ok(Route::Models) => Ok(json(self.cards().to_string())),
             Ok(Route::Model(name)) => self.card(&name).map(|card| json(card.to_string())),
-            Ok(Route::Health) => body::discard_during(body, self.health()).await,
-            Ok(Route::HealthOfZone) => body::discard_during(body, self.health_of_zone()).await,
-            Ok(Route::HealthForCancels) => {
-                body::discard_during(body, self.health_for_cancels()).await
-            }
+            Ok(Route::Health(check)) => body::discard_during(body, self.health(check)).await,
             Err(error) => Err(error),
         };
         let mut response = result.unwrap_or_else(|error| failure(&error, is_anthropics));

@@ -34,6 +34,10 @@ const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A server that has taken this long is no longer waited for alone: the next is asked too.
 pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(400);
 
+/// Renderers that leave a probe unanswered for this long fail their gateway's health checks. That leaves a
+/// balancer half of the 2 s in which it must have noticed.
+const SILENT_AFTER: Duration = Duration::from_millis(800);
+
 /// A long body is allowed this much more.
 const TIME_PER_KIB: Duration = Duration::from_millis(2);
 
@@ -96,6 +100,14 @@ impl Renderers {
             self.read_probe(&answer);
         }
         changed.into_inner() == servers.len().max(1)
+    }
+
+    /// The server that answers a probe in time, if any does. `first` is asked before the others.
+    pub(super) async fn one_that_answers(&self, first: Option<Server>) -> Option<Server> {
+        let mut servers = self.servers().to_vec();
+        servers.sort_by_key(|it| Some(it.address()) != first.as_ref().map(Server::address));
+        let found = timeout(SILENT_AFTER, find(&servers, &self.prefix, |_| ())).await;
+        Some(found.ok()?.ok()?.0)
     }
 
     pub(super) async fn render(

@@ -1,5 +1,6 @@
 //! Debian's nginx and HAProxy in front of two gateways, with the files in `deploy/`.
 
+mod sick_gateways;
 mod silent_gateways;
 
 use std::fs;
