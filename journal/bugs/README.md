@@ -454,3 +454,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The gateway's check passed invalid values, and failed valid ones](gaps-in-the-check-of-a-schema.md)
 - [A restored replica that voted](a-restored-replica-that-voted.md)
 - [One sick gateway took every request](one-sick-gateway-took-every-request.md)
+- [The losses that went when the table got a disk](losses-that-went-with-the-disk.md)
+- [Two followers raced for a stream again and again](followers-that-raced-for-ever.md)
+- [Opens that waited for a slow table](opens-that-waited-for-a-slow-table.md)
+- [One body's expired answer ended another body's request](an-expired-answer-ended-another-body.md)

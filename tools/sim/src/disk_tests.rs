@@ -191,3 +191,36 @@ fn an_answer_is_kept_for_as_long_as_the_operator_says_and_is_then_expired() {
         assert_eq!(record.fate(), fate);
     }
 }
+
+#[test]
+fn a_cancelled_id_is_refused_in_time_by_a_table_that_is_slow() {
+    let mut calm =
+        Scenario::roomy(3, 2).streaming(FIRST, 500..510, 1, Some(50)).duplicated_after(1500);
+    calm = calm.at(SECOND, ..).with(1000..1100, Harm::Kill(SECOND));
+    let slow = |it: Scenario, replica| it.with(1500..9000, Harm::SlowDisk(replica, SLOW_SYNC));
+    for record in calm.setup.replicas().fold(calm, slow).records() {
+        let retry = &record.connections[1];
+        assert_eq!(retry.outcome, Outcome::Error(ErrorCode::Cancelled));
+        assert!(retry.ended - retry.sent < Duration::from_millis(200), "{retry:?}");
+    }
+}
+
+#[test]
+fn a_table_whose_disks_all_hang_counts_as_out_of_reach() {
+    let mut calm = Scenario::roomy(3, 2).asking(1100..1102, None).asking(6000..6002, None);
+    calm.scripts.iter_mut().step_by(2).for_each(|it| it.brings_no_id = true);
+    let hang = |it: Scenario, replica| it.with(1000..20_000, Harm::HangDisk(replica));
+    let fates = calm.setup.replicas().fold(calm, hang).fates(0..4);
+    assert_eq!(fates, [Fate::Complete, UNAVAILABLE, Fate::Complete, UNAVAILABLE]);
+}
+
+/// Both come to one gateway at once, so that the second waits for the table to judge the first.
+#[test]
+fn an_answer_that_has_expired_keeps_no_other_body_from_its_id() {
+    let mut scenario = Scenario::roomy(3, 1).asking(500..501, None).duplicated_after(70_000);
+    (scenario.setup.table.keep_answers, scenario.setup.conditions.latency) =
+        (Duration::from_mins(1), Duration::from_millis(5));
+    let records = scenario.clashing(FIRST, 70_501..70_502).records();
+    assert_eq!(records[0].connections[1].outcome, Outcome::Error(ErrorCode::Expired));
+    assert_eq!(records[1].fate(), Fate::Complete);
+}

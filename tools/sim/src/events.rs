@@ -25,6 +25,8 @@ pub(crate) enum Event {
     },
     /// A segment for this socket has crossed its slow links, and the next may follow.
     Crossing(Socket),
+    /// The kernel finds that a socket's far end has gone, if nothing else has shown it.
+    Keepalive(Socket),
     /// Frames reach a socket.
     Arrival(Socket),
     Client(Act),

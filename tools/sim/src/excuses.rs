@@ -110,7 +110,7 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether the record's answer may have been served with no log.
-    /// - promises.md: "a request that brings no ID is still served"
+    /// - promises.md: "is unlogged only while its gateway cannot reach the table"
     pub(crate) fn may_be_unlogged(&self, record: &Record) -> bool {
         let first = &record.connections[0];
         let time = first.sent..first.first_token.unwrap_or(first.ended);
@@ -119,7 +119,7 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether the connection may get `expired`. `rivals` have its ID and another body.
-    /// - promises.md: "For 60 s after its last connection ends, an ID is known and its answer is kept"
+    /// - promises.md: "An answer is kept for 60 s after its last connection ends"
     pub(crate) fn may_have_expired(
         &self,
         record: &Record,

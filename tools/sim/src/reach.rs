@@ -157,7 +157,7 @@ impl<'a> Group<'a> {
     ///
     /// One that has lost its proof catches up once it is well beside a majority that have, or beside
     /// all the others, or when the operator trusts it.
-    /// - id-table.md: "it waits for them, or for `baton ids trust`"
+    /// - promises.md: "catches up before it votes or answers"
     fn lost_majorities(&self, needs_speed: bool) -> Vec<Range<Duration>> {
         let faults = self.faults.iter().filter(|(it, _)| needs_speed || it.sync_time().is_none());
         let felt = |fault: &Fault| match fault.harm {

@@ -114,3 +114,18 @@ fn an_answer_is_not_lost_beside_a_refused_duplicate() {
         assert_eq!(scenario.with(3000..3100, Harm::Kill(FIRST)).fates(0..1), [Fate::Complete]);
     }
 }
+
+/// They find at the same moment that the writer has died, and both ask its decode for the stream.
+#[test]
+fn followers_that_race_for_a_stream_leave_it_to_one_of_them() {
+    for (seed, latency_ms) in (0..20).zip([1, 5].into_iter().cycle()) {
+        let mut scenario =
+            Scenario { seed, ..Scenario::roomy(3, 6) }.streaming(SECOND, 500..501, 10, None);
+        (scenario.scripts[0].gateway, scenario.scripts[0].duplicates) = (None, 6);
+        let conditions = &mut scenario.setup.conditions;
+        [conditions.latency, conditions.jitter] = [Duration::from_millis(latency_ms); 2];
+        let run = scenario.duplicated_after(500).with(2000..30_000, Harm::Kill(SECOND)).run(false);
+        assert_eq!(run.problems.first(), None);
+        assert!(run.longest_gap < Duration::from_secs(1), "{seed}: {:?}", run.longest_gap);
+    }
+}

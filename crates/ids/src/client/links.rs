@@ -16,11 +16,11 @@ const DOUBTED_AFTER: Duration = Duration::from_millis(250);
 
 /// While a command has waited for this long, heartbeats are this far apart. They never wait for a disk, so
 /// they tell a table that is slow from one that is out of reach.
-const PROBE_INTERVAL: Duration = Duration::from_millis(30);
+const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
 /// A replica is out of reach once a heartbeat has had no answer for this long. With the interval, that
 /// leaves time for a refusal to reach its client within 150 ms.
-const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(85);
+const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(75);
 
 /// Longer than an election on slow disks. Replicas that have no leader by then do not reach each other.
 const LEADERLESS_MAX: Duration = Duration::from_millis(1500);

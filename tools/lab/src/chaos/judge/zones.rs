@@ -53,7 +53,7 @@ impl Judge<'_> {
 
     /// `unavailable` may refuse a request, which is judged apart, or end a stream at a gateway of the
     /// zone. Its client then asks again, and that must not fail.
-    /// - zone-failures.md: "so that they can be resumed elsewhere"
+    /// - zone-failures.md: "Its client may resume it in another zone at any time"
     fn no_failure_outside_the_zone(&mut self) {
         let inside = Vec::from_iter(outages(self.history).map(|it| it.gateway));
         let is_allowed = |it: &Connection| {
