@@ -55,7 +55,7 @@ It leaves out time, so it cannot show that two duplicates do not take an answer 
 ## Out of reach, or only slow
 
 A request that brings an ID must be refused within 150 ms if its gateway cannot reach a majority, and must be served if every sync takes 300 ms. So the wait for a commit cannot decide.
-While a command has waited for 30 ms, heartbeats are 30 ms apart. They never wait for a disk. A replica that leaves one unanswered for 85 ms is out of reach.
+While a command has waited for 25 ms, heartbeats are 25 ms apart. They never wait for a disk. A replica that leaves one unanswered for 75 ms is out of reach. With 30 and 85 ms, and 120 ms with no outcome, a request whose gateway was cut off during its prefill was refused after 140 ms, where its test allows 130.
 
 The congestion window had the same fault: it blamed any late outcome on a queue. The test is ten times the load that a table can commit, and counts the opens that take under 120 ms in its last second.
 

@@ -69,7 +69,7 @@ fn find_second_answer(readings: &[Reading], records: &[&Record]) -> Option<Strin
     Some(format!("one ID had a second bill at {:?}", second[1].0))
 }
 
-fn find_unsafe_token(readings: &[Reading], logs: &Logs) -> Option<String> {
+fn find_unsafe_token(readings: &[Reading], logs: &Logs<'_>) -> Option<String> {
     let mut tokens = readings.iter().flat_map(|it| it.tokens.iter().enumerate());
     let (position, token) = tokens.find(|&(position, token)| !logs.had(position, token))?;
     Some(format!("token {position} was not on a majority of the disks at {:?}", token.at))

@@ -31,9 +31,14 @@ struct Entry {
     safe_at: Duration,
 }
 
-/// Each answer that one ID has had, with the time at which each of its tokens became safe.
+/// What the table has had of one ID.
 #[derive(Default)]
-pub(crate) struct Logs(Vec<(AnswerNumber, Vec<Token>)>);
+pub(crate) struct Logs<'a> {
+    /// Each token has the time at which it became safe.
+    answers: Vec<(AnswerNumber, Vec<Token>)>,
+    /// The entry that cancelled it. That drops its log, with any tokens that the same entry has added.
+    cancel: Option<&'a Entry>,
+}
 
 impl Ledger {
     pub(crate) fn new(setup: TableSetup) -> Self {
@@ -72,14 +77,14 @@ impl Ledger {
     pub(crate) fn replay(
         &self,
         uses: &[(RequestKey, Range<Duration>)],
-    ) -> FxHashMap<RequestKey, Logs> {
+    ) -> FxHashMap<RequestKey, Logs<'_>> {
         let mut logs = FxHashMap::from_iter(uses.iter().map(|(key, _)| (*key, Logs::default())));
         for (shard, entries) in self.shards.iter().enumerate() {
             let settings = self.setup.settings(shard * self.setup.replicas);
             let is_here = |key| Shard::of(key, settings.shard.count) == settings.shard;
             let uses = Vec::from_iter(uses.iter().filter(|(key, _)| is_here(*key)));
             let mut table = Table::new(TableId(0));
-            for (place, Entry { bytes, safe_at, .. }) in entries.iter().enumerate() {
+            for (place, entry @ Entry { bytes, safe_at, .. }) in entries.iter().enumerate() {
                 // Raft's own entries are empty.
                 if !bytes.is_empty() {
                     table.apply_bytes(bytes).expect("a replica wrote it");
@@ -88,12 +93,11 @@ impl Ledger {
                 for (key, _) in
                     uses.iter().filter(|(_, it)| it.start <= until && *safe_at <= it.end)
                 {
-                    if let Some(summary) = table.summary(*key) {
-                        logs.entry(*key).or_default().note(
-                            summary.answer,
-                            table.tokens(*key),
-                            *safe_at,
-                        );
+                    let logs = logs.entry(*key).or_default();
+                    if table.is_cancelled(*key) {
+                        logs.cancel.get_or_insert(entry);
+                    } else if let Some(summary) = table.summary(*key) {
+                        logs.note(summary.answer, table.tokens(*key), *safe_at);
                     }
                 }
             }
@@ -102,18 +106,20 @@ impl Ledger {
     }
 }
 
-impl Logs {
+impl Logs<'_> {
     fn note(&mut self, answer: AnswerNumber, tokens: impl Iterator<Item = TokenId>, at: Duration) {
-        if self.0.last().is_none_or(|(last, _)| *last != answer) {
-            self.0.push((answer, Vec::new()));
+        if self.answers.last().is_none_or(|(last, _)| *last != answer) {
+            self.answers.push((answer, Vec::new()));
         }
-        let (_, known) = self.0.last_mut().expect("there is one now");
+        let (_, known) = self.answers.last_mut().expect("there is one now");
         known.extend(tokens.skip(known.len()).map(|id| Token { id, at }));
     }
 
     /// Whether a log had that token in that position by the time that it was read.
     pub(crate) fn had(&self, position: usize, read: &Token) -> bool {
-        let mut tokens = self.0.iter().filter_map(|(_, tokens)| tokens.get(position));
+        let mut tokens = self.answers.iter().filter_map(|(_, tokens)| tokens.get(position));
+        let has_it = |entry: &Entry| entry.bytes.windows(4).any(|it| it == read.id.0.to_le_bytes());
         tokens.any(|it| it.id == read.id && it.at <= read.at)
+            || self.cancel.is_some_and(|it| it.safe_at <= read.at && has_it(it))
     }
 }

@@ -43,6 +43,9 @@ const COPY_AFTER: Duration = Duration::from_millis(25);
 /// With no answer for this long, the table counts as silent.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 
+/// After so long with no outcome, only heartbeats can show that the table is in reach.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
+
 /// Ten syncs of the slowest disk that is waited for. A request with no ID can still be served in time.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 
@@ -168,9 +171,13 @@ impl<T> Session<T> {
         self.congestion.is_full(now, self.pending.len() - self.appends)
     }
 
-    /// Whether the table has answered nothing for as long as a request may wait for one that is out of reach.
+    /// Whether the table has answered nothing for as long as it takes to find that it is out of reach.
     pub(super) fn is_stalled(&self, now: Duration) -> bool {
-        !self.pending.is_empty() && now >= self.waits_since + LATE_AFTER
+        self.stalls_at().is_some_and(|at| now >= at)
+    }
+
+    pub(super) fn stalls_at(&self) -> Option<Duration> {
+        (!self.pending.is_empty()).then(|| self.waits_since + STALLED_AFTER)
     }
 
     pub(super) fn has_room_for_open(&self, now: Duration) -> bool {

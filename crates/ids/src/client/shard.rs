@@ -195,6 +195,7 @@ impl ShardClient {
         let sending = [
             self.lease.stop_at(),
             session.and_then(|it| it.wake_at(self.runs.has_unsent())),
+            session.and_then(Session::stalls_at).filter(|&at| at > self.ticked_at),
             session.and_then(|it| self.links.probe_at(it.waiting_since()?)),
             self.links.next_loss_after(self.ticked_at),
         ];
