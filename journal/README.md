@@ -147,6 +147,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
 - [Disks in the simulator](disks-in-the-simulator.md)
+- [`baton up` keeps its table](up-keeps-its-table.md)
 - [The simulator and the ID table](id-table-in-the-simulator.md)
 - [The ID table: what changed in the simulator's tests](id-table-tests-in-the-simulator.md)
 - [A verdict on the tests that the ID table and the parser changed](a-verdict-on-the-changed-tests.md)

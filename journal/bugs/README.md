@@ -458,3 +458,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Two followers raced for a stream again and again](followers-that-raced-for-ever.md)
 - [Opens that waited for a slow table](opens-that-waited-for-a-slow-table.md)
 - [One body's expired answer ended another body's request](an-expired-answer-ended-another-body.md)
+- [A link that breaks refuses requests at once](a-link-that-breaks-refuses-at-once.md)

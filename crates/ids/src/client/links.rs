@@ -33,6 +33,9 @@ pub(super) struct Links {
     lease: LeaseId,
     /// By ordinal. None while it is down.
     links: Vec<Option<Link>>,
+    /// By ordinal, each link that has broken, until another has been answered. It is in reach for as long as a
+    /// silent one would be, since dialling again takes only a moment.
+    broken: Vec<Option<Link>>,
     dials: u64,
     /// When a replica last said that there is a leader.
     led_at: Option<Duration>,
@@ -76,7 +79,8 @@ pub(super) struct Route {
 
 impl Links {
     pub(super) fn new(lease: LeaseId, replicas: usize) -> Self {
-        Self { lease, links: vec![None; replicas], dials: 0, led_at: None, actions: Vec::new() }
+        let links = vec![None; replicas];
+        Self { lease, broken: links.clone(), links, dials: 0, led_at: None, actions: Vec::new() }
     }
 
     pub(super) fn handle_up(&mut self, now: Duration, ordinal: usize) {
@@ -92,12 +96,15 @@ impl Links {
         self.send(ordinal, Call::Hello(self.lease));
     }
 
-    pub(super) fn handle_down(&mut self, ordinal: usize) {
-        self.links[ordinal] = None;
+    pub(super) fn handle_down(&mut self, now: Duration, ordinal: usize) {
+        if let Some(link) = self.links[ordinal].take().filter(|it| it.standing.is_some()) {
+            self.broken[ordinal] = Some(Link { asked_at: link.asked_at.or(Some(now)), ..link });
+        }
     }
 
     pub(super) fn hear(&mut self, now: Duration, ordinal: usize, standing: Option<Standing>) {
         if let Some(link) = &mut self.links[ordinal] {
+            self.broken[ordinal] = None;
             // A change is sent unasked, and so answers no heartbeat.
             let is_answer = link.standing.is_none() || link.standing == standing;
             if let Some(asked_at) = link.asked_at.take_if(|_| is_answer) {
@@ -135,7 +142,7 @@ impl Links {
 
     /// When a replica that has yet to answer its heartbeat next goes out of reach.
     pub(super) fn next_loss_after(&self, time: Duration) -> Option<Duration> {
-        let asked = self.links.iter().flatten().filter_map(|it| it.asked_at);
+        let asked = self.links.iter().chain(&self.broken).flatten().filter_map(|it| it.asked_at);
         asked.map(|at| at + OUT_OF_REACH_AFTER).filter(|&at| at > time).min()
     }
 
@@ -174,8 +181,11 @@ impl Links {
     /// answers, which it does only while it hears a majority.
     pub(super) fn reaches_a_majority(&self, now: Duration, table: TableId) -> bool {
         let reached = || {
-            let routes = self.routes().filter(|(_, link)| link.is_in_reach(now));
-            routes.map(|(it, _)| it.standing).filter(|it| it.table == table)
+            let links = self.links.iter().chain(&self.broken).flatten();
+            links
+                .filter(|it| it.is_in_reach(now))
+                .filter_map(|it| it.standing)
+                .filter(|it| it.table == table)
         };
         let is_led = self.led_at.is_some_and(|at| now < at + LEADERLESS_MAX);
         reached().any(|it| it.leader == Leader::Me)

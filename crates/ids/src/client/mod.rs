@@ -115,7 +115,7 @@ impl Client {
     pub fn handle_link_down(&mut self, now: Duration, ordinal: usize) {
         let (shard, ordinal) = self.locate(ordinal);
         self.shards[shard].observe(now);
-        self.shards[shard].links.handle_down(ordinal);
+        self.shards[shard].links.handle_down(now, ordinal);
     }
 
     pub fn handle_reply(&mut self, now: Duration, ordinal: usize, reply: Reply) {

@@ -113,3 +113,23 @@ fn a_cancel_ends_its_stream_before_any_disk_has_it() {
     fleet.client(1).cancel(now, CancelId(1), id("a"));
     assert_eq!(fleet.events_after(0, ms(0)), revoked(id("a"), Error::Cancelled));
 }
+
+#[test]
+fn links_that_break_leave_the_table_in_reach_for_as_long_as_silent_ones_would() {
+    let mut fleet = Fleet::new(3);
+    let break_links = |fleet: &mut Fleet| {
+        let now = fleet.now;
+        (0..3).for_each(|ordinal| fleet.client(0).handle_link_down(now, ordinal));
+    };
+    break_links(&mut fleet);
+    fleet.pass(ms(50));
+    assert!(fleet.is_in_reach());
+    let now = fleet.now;
+    (0..3).for_each(|ordinal| fleet.client(0).handle_link_up(now, ordinal));
+    assert!(fleet.is_in_reach());
+    assert_eq!(fleet.open(0, id("a"), BODY), Ok(0));
+
+    break_links(&mut fleet);
+    fleet.pass(ms(100));
+    assert!(!fleet.is_in_reach());
+}
