@@ -69,9 +69,3 @@ class Excuses:
             return False
         retries = (o for o in judge.conns if o is not c and o.sent < end and start < o.over and judge.by_id[o.key][0].sent < healed)
         return sum(o.answer.prompt_tokens + len(o.texts) for o in retries) > 8 * self.fleet.pages * len(judge.workers)
-
-    def opened_before_the_loss(self, c: SimpleNamespace) -> Ground | bool:
-        """Was a replica lost while it was open, and was it refused within a second of its prefill?"""
-        is_lost = any(f.replicas and c.sent <= getattr(f, "began", f.start) for f in self.judge.near(c.sent, c.over, 0))
-        is_prompt = c.over - c.sent < 1.2 + 25e-6 * c.answer.prompt_tokens
-        return is_lost and is_prompt and grounds.OPENED_BEFORE_THE_LOSS

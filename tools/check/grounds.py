@@ -42,6 +42,5 @@ DRAIN_FENCE = Ground("safety.md", "no write, and no duplicate of one, is checked
 REFUSED_BESIDE_RETRIES = Issue("a_long_prompt_is_admitted_while_the_clients_of_an_overload_still_retry")
 PAUSED_BESIDE_RETRIES = Issue("no_stream_pauses_while_the_clients_of_an_overload_still_retry")
 LOST_POWER = Issue("a_client_is_told_when_its_gateway_loses_power")
-OPENED_BEFORE_THE_LOSS = Issue("a_long_prompt_that_is_admitted_just_as_the_table_is_lost_is_refused_within_150_ms")
 LOSSY_LINKS = Issue("lose 15% of their packets")
 END_UNREPORTED = Issue("an_id_is_free_after_its_minute_though_its_gateway_could_not_report_its_end")

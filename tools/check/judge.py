@@ -325,7 +325,7 @@ class Judge:
 
     def refused_in_time(self, c):
         self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
-        self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s", lambda: self.excuses.opened_before_the_loss(c))
+        self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s")
 
     def has_streams(self, gateway, start, end):
         return any(c.gateway == gateway and c.texts and c.texts[0][0] < start and c.texts[-1][0] > end + 0.1 and not c.paused for c in self.long_conns)

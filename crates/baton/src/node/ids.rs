@@ -181,8 +181,10 @@ fn replica(args: IdsArgs) -> Result<()> {
     let about_disk = || format!("--data-dir {}", data_dir.display());
     run(common.supervised, async {
         let node = Node::bind(&common, Role::Ids)?;
+        let digest = node.secret.derive("baton table's salt");
+        let salt = u64::from_le_bytes(*digest.first_chunk().expect("it has 32 bytes"));
         let options = Options {
-            settings,
+            settings: Settings { salt, ..settings },
             addresses: ids.into(),
             data_dir: &data_dir,
             run_dir: &run_dir,

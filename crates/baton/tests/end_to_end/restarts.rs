@@ -187,6 +187,21 @@ fn up_refuses_another_number_of_shards_and_leaves_its_table_alone() {
 }
 
 #[test]
+fn a_table_is_opened_only_under_its_own_salt() {
+    let (home, chat) = (Home::new(), Chat::sampled(1, 20));
+    let text = home.answer("", &chat);
+    let (salt, other) = (fs::read_to_string(home.path("secret")).unwrap(), home.path("other"));
+    let flags = format!("--secret-file {}", other.display());
+
+    fs::write(&other, "another-long-random-secret\n").unwrap();
+    let said = complaint(&mut home.command(&flags));
+    assert!(said.contains("founded under another cluster secret"), "{said}");
+
+    fs::write(&other, format!("salt {}\nanother-long-random-secret\n", salt.trim())).unwrap();
+    assert_eq!(home.answer(&flags, &chat), text);
+}
+
+#[test]
 fn only_its_user_can_read_the_secret_and_the_table_that_up_keeps() {
     let home = Home::new();
     fs::set_permissions(&home.0, fs::Permissions::from_mode(0o755)).unwrap();

@@ -89,6 +89,9 @@ pub(crate) struct State {
     pub vote: u64,
     #[n(7)]
     pub last: Position,
+    /// As in [`Settings::salt`](crate::replica::Settings::salt).
+    #[n(8)]
+    pub salt: u64,
 }
 
 /// Which replica a disk belongs to.

@@ -43,6 +43,11 @@ pub enum Refusal {
          the flags that its table was founded with"
     )]
     OtherPlace { its: String, mine: String },
+    #[error(
+        "its table was founded under another cluster secret, and would know none of its IDs under this \
+         one: give it that secret, or that salt. Or empty every replica's --data-dir, for a new table"
+    )]
+    OtherSalt,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]

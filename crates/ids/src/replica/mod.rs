@@ -136,6 +136,9 @@ impl Replica {
                 let (its, mine) = (state.place.to_string(), settings.place().to_string());
                 return Err(Refusal::OtherPlace { its, mine });
             }
+            if state.salt != settings.salt {
+                return Err(Refusal::OtherSalt);
+            }
             let ballot = (state.term, state.vote);
             let consensus = Consensus::start(&settings, (position, entries), committed, ballot);
             replica.member = Some(Member::new(table, consensus));
@@ -454,6 +457,7 @@ impl Replica {
             term,
             vote,
             last: consensus.map(Consensus::last).unwrap_or_default(),
+            salt: self.settings.salt,
         }
     }
 

@@ -15,6 +15,9 @@ pub struct Settings {
     /// Its place among its shard's replicas. No two running processes may have the same.
     pub ordinal: usize,
     pub replicas: usize,
+    /// A digest of the cluster secret's salt. Request IDs are hashed under that, so with another salt the
+    /// table would seem to know none of them.
+    pub salt: u64,
     pub lease: Duration,
     pub memory_bytes: u64,
     pub keep_answers: Duration,
@@ -36,6 +39,7 @@ impl Settings {
             shard: Shard::ONLY,
             ordinal,
             replicas,
+            salt: 0,
             lease: Duration::from_secs(600),
             memory_bytes: crate::Settings::MEMORY_BYTES_DEFAULT,
             keep_answers,
