@@ -32,3 +32,18 @@ A refused retry no longer renews its answer. The answer stays for up to 30 minut
 - **That a prefill which does not wait for the table is harmless.** A vLLM's worker ended an orphan as soon as any reservation had its key, so every retry without an event id would have ended the stream that it was about to adopt. Only a reservation that goes on from a log does so now.
 - **That an open's length settles every resume.** A resume that joins a request whose open is already in flight could be judged by a length from before its last token. Each such client now causes a later open.
 - **That a writer whose stream is taken should give up its run**, as the plan had it. The simulator found a livelock in about 1% of its gateway seeds. Two followers of a dead writer began at the same tick. The first adopted the stream and appended, the second took the stream from it, and then the first one's append won. So one had lost its stream and the other its append, both followed, both doubled their wait alike, and they met again: one token in 0.5, 1, 2, 4 and 8 s. Jitter would have made that rarer. Now only the table ends a run, so every race has one winner. A writer that loses its stream watches the log for one wait, and then takes the stream back only if nobody is running it.
+- **That it should then always wait.** If its own append won, the rival had dropped the stream, and nobody wrote for one more wait: a pause of 540 ms. A commit now ends that wait.
+- **That a stopping gateway should end its streams on their decodes.** The table then shows no writer and the decode no fault, so an overloaded gateway refused their resumes as new requests. It now leaves them running, as a killed one does, which also spares their prefills.
+
+## Numbers
+
+All are from single runs on a machine whose load was about 90, with test builds.
+
+| What | Result | How |
+|---|---|---|
+| Lines | 6,647 removed and 2,036 added | The first commit, of 118 files |
+| A commit | 2 to 4 ms | `commit_time_seconds` under `baton up` |
+| Two followers' pause when their writer is killed | 0.26 s | Real processes. Under 0.5 s in 100 seeds of a scripted test whose links lag |
+| A killed gateway's bill | 113 of the 120 tokens that it had sent | Real processes |
+
+The gateway's CPU time for a token has not been compared with that of `14b02db1`.
