@@ -460,3 +460,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [One body's expired answer ended another body's request](an-expired-answer-ended-another-body.md)
 - [A link that breaks refuses requests at once](a-link-that-breaks-refuses-at-once.md)
 - [A table was opened under another secret](a-table-opened-under-another-secret.md)
+- [Restarts kept old answers on the disks](restarts-kept-old-answers-on-disk.md)

@@ -87,8 +87,8 @@ pub struct Replica {
     is_trusted: bool,
     peers: Peers,
     taking: Taking,
-    /// When its snapshot was begun, and the copy that it is taking.
-    snapshot_at: Duration,
+    /// When its snapshot was begun, if this process did that, and the copy that it is taking.
+    snapshot_at: Option<Duration>,
     copy_began_at: Duration,
     service: Service,
     is_draining: bool,
@@ -119,7 +119,7 @@ impl Replica {
             is_trusted: false,
             peers: Peers::new(settings.ordinal, settings.replicas),
             taking: Taking::default(),
-            snapshot_at: Duration::ZERO,
+            snapshot_at: None,
             copy_began_at: Duration::ZERO,
             service: Service::new(crate::Settings::new(lease, memory_bytes, keep_answers)),
             is_draining: false,

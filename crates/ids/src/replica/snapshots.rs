@@ -101,7 +101,10 @@ impl Replica {
             return reaching(leaders_first);
         };
         let is_anothers_turn = self.peers.in_touch().any(|it| it.hello.copying.is_some());
-        match Need::of(&self.settings, &self.store, now.saturating_sub(self.snapshot_at)) {
+        // An earlier process's snapshot is taken to be due. Or else frequent restarts would keep old answers.
+        let unknown = now + self.settings.purge_within / 2;
+        let age = self.snapshot_at.map_or(unknown, |at| now.saturating_sub(at));
+        match Need::of(&self.settings, &self.store, age) {
             Need::None => Vec::new(),
             _ if member.has_work() => Vec::new(),
             _ if member.consensus.is_leader() && self.settings.replicas > 1 => {
@@ -181,7 +184,7 @@ impl Replica {
             Some((_, Ok(true))) | None => {}
         }
         self.store.end_snapshot();
-        (self.taking, self.snapshot_at) = (Taking::default(), self.copy_began_at);
+        (self.taking, self.snapshot_at) = (Taking::default(), Some(self.copy_began_at));
     }
 }
 

@@ -172,6 +172,20 @@ fn an_answer_leaves_every_disk_of_an_idle_table_in_time() {
     }
 }
 
+#[test]
+fn an_answer_leaves_the_disks_of_replicas_that_keep_restarting() {
+    const TOKENS: &[u8] = b"what a user was told";
+    let mut conditions = Conditions::of(5);
+    (conditions.settings.keep_answers, conditions.settings.purge_within) = (ms(0), ms(30_000));
+    let mut world = World::idle(conditions, 0);
+    world.execute(100, answer(0, TOKENS));
+    for _ in 0..10 {
+        world.run(12_000);
+        world.ordinals().for_each(|it| _ = world.kill(it, 0));
+    }
+    assert!(world.machines.iter().all(|it| !it.disk.holds(TOKENS)));
+}
+
 /// The run has compactions, a leader's fetched snapshot, and an empty replica's copy.
 #[test]
 fn a_crash_of_all_replicas_at_any_write_loses_nothing() {
