@@ -229,7 +229,7 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
             restart(&fleet, &fleet.node("prefill-0").unwrap());
 
             // A node that is still a step behind.
-            fs::write(etcd.file("behind"), std::mem::replace(&mut previous, text)).unwrap();
+            fs::write(etcd.file("behind"), std::mem::replace(&mut previous, text) + "\n").unwrap();
             let flags =
                 format!("{} --secret-file {}", etcd.access(), etcd.file("behind").display());
             let mut behind = Lone::start(&format!("gateway {flags} {}", table.flag()));
