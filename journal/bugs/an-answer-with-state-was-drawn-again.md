@@ -17,8 +17,8 @@ made cases of their own in moves, hedges, token limits, timeouts and prefill.
 | Make the request what vLLM would have after preempting it: a prompt, and output that has no blocks | vLLM's own code rebuilds every sampler's state, also for fields that it gains later. Chosen |
 
 **The fix.** The worker still sends prompt and log together, so pages keep their names, and adds the log's length. `logs.py` moves those tokens to the request's output before the scheduler sees it.
-Three things are not rebuilt by vLLM, since a preempted request keeps them. The grammar takes the log in on its compiler's thread, through the function that vLLM calls after each step, so the end of the
-reasoning is found as it first was. The older model runner is told the output. And a request's figures for prefill are dropped, since vLLM asserts that no more than the prompt is cached.
+Three things are not rebuilt by vLLM, since a preempted request keeps them. The grammar takes the log in on its compiler's thread, and with it the end of the
+reasoning and its budget. The older model runner is told the output. And a request's figures for prefill are dropped, since vLLM asserts that no more than the prompt is cached.
 `Recovery::Replay` is gone, with its seven cases. Every real answer takes the one path.
 
 **A wrong guess.** Setting `num_preemptions` looked like the plain way past that assertion. But the scheduler then takes the request for one that the model runner has seen.

@@ -2,7 +2,7 @@
 
 Baton's worker sends the log as the end of the prompt, and says how long it is. Here it becomes the
 request's output again, as if vLLM had drawn it and then preempted the request. So penalties,
-`min_tokens`, bad words and a budget for thinking count it, and the grammar takes it in.
+`min_tokens` and bad words count it. The grammar takes it in, and with that the budget for thinking.
 
 The connector alone does not load this.
 """
@@ -11,7 +11,6 @@ from concurrent.futures import Future
 from typing import Any
 
 from vllm.v1.engine import EngineCoreRequest
-from vllm.v1.request import Request
 
 from .hooks import find
 from .params import LOGGED
@@ -22,8 +21,6 @@ LOG = "baton_log"
 
 def go_on_from_logs(core: Any) -> None:
     preprocess = find(core, "preprocess_add_request", "request")
-    manager = core.structured_output_manager
-    find(manager, "accept_tokens", "request", "new_token_ids")
 
     def preprocess_add_request(given: EngineCoreRequest) -> Any:
         log = _take_log(given)
@@ -34,9 +31,8 @@ def go_on_from_logs(core: Any) -> None:
             request.prefill_stats = None
             if state := request.structured_output_request:
                 # The grammar was submitted first, so this waits for no thread.
-                state.grammar = manager.executor.submit(
-                    _advance, manager, given, state, state._grammar, log
-                )
+                submit = core.structured_output_manager.executor.submit
+                state.grammar = submit(_advance, state._grammar, request.request_id, log)
         return request, wave
 
     core.preprocess_add_request = preprocess_add_request
@@ -63,20 +59,10 @@ def _take_log(request: EngineCoreRequest) -> list[int]:
     return log
 
 
-def _advance(
-    manager: Any, given: EngineCoreRequest, state: Any, grammar: Any, log: list[int]
-) -> Any:
-    """Returns the grammar after the log. A twin of the request writes that, one token at a time."""
+def _advance(grammar: Any, request: str, log: list[int]) -> Any:
     grammar = grammar.result() if isinstance(grammar, Future) else grammar
-    twin = Request.from_engine_core_request(given, None)
-    twins_state = twin.structured_output_request
-    assert twins_state is not None
-    twins_state.grammar = grammar
-    for token in log:
-        twin.append_output_token_ids(token)
-        if not manager.accept_tokens(twin, [token]):
-            raise ValueError("an answer's log does not keep to its grammar")
-    state.reasoning_ended, state.reasoner = twins_state.reasoning_ended, twins_state.reasoner
+    if not grammar.accept_tokens(request, log):
+        raise ValueError("an answer's log does not keep to its grammar")
     return grammar
 
 

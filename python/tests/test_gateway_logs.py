@@ -100,6 +100,12 @@ def test_a_greedy_answer_is_the_same_from_every_length_of_its_log(fleet: Fleet, 
     rendered = HTTP.post(f"{url}/v1/chat/completions/render", json=body).raise_for_status().json()
     prompt = rendered["token_ids"]
     params = rendered["sampling_params"] | {"detokenize": False}
+    if budget := params.pop("thinking_token_budget", None):
+        # As the gateway hands it over.
+        rules = {"end": END_THINK, "budget": budget, "is_free": name == "budget"}
+        params["structured_outputs"] = params.get("structured_outputs") or {"json_object": True}
+        rendered["reasoning_parser_kwargs"] = {"chat_template_kwargs": {"baton_reasoning": rules}}
+        rendered["reasoning_ended"] = True
 
     def after(log: list[int], is_told: bool = True) -> list[int]:
         rest = {it: max(params.get(it, 0) - len(log), 0) for it in ("max_tokens", "min_tokens")}
@@ -115,5 +121,5 @@ def test_a_greedy_answer_is_the_same_from_every_length_of_its_log(fleet: Fleet, 
     with ThreadPoolExecutor(8) as pool:
         assert list(pool.map(after, starts)) == [whole] * len(starts)
         # The control: as more of the prompt, some log gives another answer.
-        if name not in ("none", "repetition", "min_tokens", "budget"):
+        if name not in ("none", "repetition", "min_tokens"):
             assert any(it != whole for it in pool.map(lambda it: after(it, False), starts))
