@@ -36,8 +36,6 @@ impl Scenario {
         readings.iter().find_map(|reading| {
             let splice = match self.setup.engine {
                 Engine::Vllm => reading.splice(&plan.tokens()),
-                // The lab's recorder has checked one that is alone.
-                _ if readings.len() == 1 => None,
                 _ => reading.splice_of_words(plan.answer()),
             };
             let is_whole = reading.tokens.len() == plan.max_tokens as usize

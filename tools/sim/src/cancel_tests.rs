@@ -178,9 +178,7 @@ fn a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel() {
     let (_, records) = scenario.with(500..4000, harm).asking(490..600, Some(1)).play();
     // Its client's machine may stall for 50 ms.
     let limit = CANCEL_LIMIT - Duration::from_millis(70);
-    // An earlier one may have had its ID granted, and waits for the table only from its first token on.
-    let cut_off = records.iter().filter(|it| it.due >= Duration::from_millis(500));
-    let refused = cut_off.filter(|it| it.first_token().is_none());
+    let refused = records.iter().filter(|it| it.first_token().is_none());
     let slowest = refused.max_by_key(|it| it.ended() - it.due).unwrap();
     assert!(slowest.ended() - slowest.due < limit, "{slowest:?}");
 }

@@ -191,10 +191,6 @@ impl<'a> Excuses<'a> {
         let first = &own.connections[0];
         let maker = self.history.tenure(ProcessId(first.gateway), first.sent);
         let maker = maker.filter(|_| self.is_unlogged(own));
-        let is_table_small = self.scenario.setup.table.disk_bytes.is_some();
-        if cancel.status == Some(429) {
-            return is_table_small && own.first_token().is_none_or(|at| at > time.start);
-        }
         cancel.status == Some(503)
             && (life.stopped_at.min(life.lapsed_at) <= time.end
                 || self.may_lack_a_lease(life, time.start)

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_lab::check::{CANCEL_LIMIT, Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
-use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
+use baton_lab::record::{Cancel, Connection, ErrorCode, Fate, Outcome, Record};
 use baton_lab::traffic::{CancelBy, Class, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::pages_for;
 use baton_protocol::Role;
@@ -185,8 +185,14 @@ impl Scenario {
         if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
         }
+        let is_one_too_many = |cancel: Cancel| {
+            cancel.status == Some(429)
+                && record.first_token().is_none_or(|at| at > cancel.sent)
+                && self.could_fill_the_table(cancel.answered, all)
+        };
         if let Some(cancel) = record.cancel
             && cancel.status != Some(200)
+            && !is_one_too_many(cancel)
             && !excuses.may_fail(cancel, &[rivals, &[record]].concat())
         {
             problems.push(format!("{cancel:?} failed without cause: {record:?}"));
@@ -210,7 +216,7 @@ impl Scenario {
             ErrorCode::Busy => {
                 connection.tokens == 0
                     && (excuses.may_refuse(record, connection)
-                        || self.setup.table.disk_bytes.is_some()
+                        || self.could_fill_the_table(connection.ended, all)
                         || self.was_loaded(record, connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),

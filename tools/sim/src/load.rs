@@ -32,6 +32,10 @@ const BATCH_BACKLOG_FULL: Duration = Duration::from_millis(400);
 /// A good answer's tokens come 50 ms apart at most.
 const STEP_FULL: Duration = Duration::from_millis(45);
 
+/// What a request takes in the ID table besides its tokens, and how many times its table a disk must hold.
+const RECORD_BYTES_MAX: u64 = 1000;
+const DISK_PER_TABLE: u64 = 4;
+
 impl Scenario {
     /// Whether the requests that were open around then, the refused one included, could have
     /// filled one machine. A fleet has more, but a gateway need not have tried them all.
@@ -44,6 +48,14 @@ impl Scenario {
         let full =
             if record.class == Class::Batch { BATCH_BACKLOG_FULL } else { PREFILL_BACKLOG_FULL };
         lengths.iter().map(pass_time).sum::<Duration>() > full || self.could_fill_decode(&lengths)
+    }
+
+    /// Whether all that clients had sent by then could have taken half of the room on disks that are small.
+    /// - id-table.md: "New requests get `busy` at half of it"
+    pub(crate) fn could_fill_the_table(&self, at: Duration, all: &[Record]) -> bool {
+        let sent = all.iter().filter(|it| it.due <= at);
+        let bytes = sent.map(|it| RECORD_BYTES_MAX + 4 * u64::from(it.max_tokens)).sum::<u64>();
+        self.setup.table.disk_bytes.is_some_and(|it| 2 * DISK_PER_TABLE * bytes > it)
     }
 
     /// Only a lack of room to decode may hold up a stream that has begun. A queue for prefill may not,

@@ -776,7 +776,9 @@ fn an_id_is_free_a_minute_after_its_gateway_has_restarted_in_place() {
         .streaming(FIRST, 2000..2001, 1, None)
         .clashing(THIRD, 75_000..75_001)
         .clashing(THIRD, 83_000..83_001);
-    // Its client does not come back.
+    // Its client resumes it within 5 s of the restart, which begins its minute again.
+    let resumed = scenario.clone().clashing(THIRD, 88_000..88_001);
+    assert_eq!(resumed.fates(0..4), [Fate::Complete, CONFLICT, CONFLICT, Fate::Complete]);
     scenario.scripts[0].plan.conduct.cancel = Some((Duration::from_secs(1), CancelBy::Close));
     assert_eq!(scenario.fates(1..3), [CONFLICT, Fate::Complete]);
 }

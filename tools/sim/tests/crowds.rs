@@ -391,11 +391,13 @@ fn a_burst_of_long_logs_is_refused_once_it_has_had_a_ticks_time() {
 #[test]
 fn a_transcript_counts_as_a_replay_even_if_no_token_is_left_to_send() {
     let mut gateway = gateway_with_two_workers();
-    let resume = resume_long_answers(&mut gateway, 1).remove(0);
-    let Some((_, Update::Start(mut end))) = gateway.poll_updates().next() else {
-        panic!("no start")
-    };
-    end.advance(&vec![TokenId(1); LONG_ANSWER_TOKENS as usize]);
+    // It has a token to go, so the gateway keeps its log.
+    let resume = Chat { max_tokens: LONG_ANSWER_TOKENS + 1, ..chat("long", 1) };
+    let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
+    gateway.give_to_peer(&resume, "decode", (&tokens, None));
+    gateway.handle_request(Duration::ZERO, ClientId(0), resume.clone(), Duration::ZERO);
+    let mut end = Cursor::start(resume.key, resume.body);
+    end.advance(&tokens);
     for (first, wants_transcript) in [(100, false), (200, true)] {
         for client in (first..first + 30).map(ClientId) {
             let chat = Chat { wants_transcript, resume_after: Some(end.id()), ..resume.clone() };
@@ -403,6 +405,18 @@ fn a_transcript_counts_as_a_replay_even_if_no_token_is_left_to_send() {
         }
         assert_eq!(told(&mut gateway, Code::Busy).is_empty(), !wants_transcript);
     }
+}
+
+/// No gateway keeps a finished log, so each is read from the table.
+#[test]
+fn so_does_each_transcript_of_a_finished_answer() {
+    let mut gateway = gateway_with_two_workers();
+    let resume = resume_long_answers(&mut gateway, 1).remove(0);
+    for client in (100..130).map(ClientId) {
+        let chat = Chat { wants_transcript: true, ..resume.clone() };
+        gateway.handle_request(Duration::ZERO, client, chat, Duration::ZERO);
+    }
+    assert!(!told(&mut gateway, Code::Busy).is_empty());
 }
 
 #[test]

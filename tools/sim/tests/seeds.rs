@@ -33,9 +33,12 @@ fn seeds_that_once_failed_pass() {
     let others = [7_009_449, 2_081_014_295, 3_081_011_401, 762_146_558, 5_762_138_247];
     let of_races = [8_812_004_792, 8_812_005_844, 30_274_731_548, 710_880_006_565];
     let of_waits = [500_000_003_300, 500_000_005_197, 700_000_004_605, 700_000_022_098];
+    let of_short_losses = [1_077_003_851, 12_077_002_987];
     let of_rivals = [13_041_000_130, 13_041_002_557, 13_041_003_100];
     let of_backups = [501_041_002_207, 810_000_006_648, 12_041_003_568];
-    for seed in [&others[..], &of_gateways, &of_races, &of_waits, &of_rivals, &of_backups].concat()
+    for seed in
+        [&others[..], &of_gateways, &of_races, &of_waits, &of_rivals, &of_backups, &of_short_losses]
+            .concat()
     {
         let sweep = sweep(seed..seed + 1, 1, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
@@ -242,21 +245,4 @@ fn a_sampled_answer_outlives_a_lost_table_among_other_faults() {
 #[test]
 fn a_resume_is_served_once_a_burst_of_faults_in_the_table_is_over() {
     assert_pass(&[10_077_005_832]);
-}
-
-/// Any change may move a seed off its fault. Then look for another of its kind before its row goes.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "outlasted its cancel")]
-    fn a_cancel_is_prompt_at_a_gateway_whose_links_keep_breaking() {
-        assert_pass(&[1_077_003_851]);
-    }
-
-    #[test]
-    #[should_panic(expected = "without cause")]
-    fn a_leaders_death_costs_only_a_moment_though_votes_split() {
-        assert_pass(&[12_077_002_987]);
-    }
 }

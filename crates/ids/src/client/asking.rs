@@ -98,9 +98,18 @@ impl ShardClient {
     }
 
     /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
-    pub(super) fn handle_looked_up(&mut self, now: Duration, answers: &[(u64, bool)]) {
+    /// Unless its answer `is_news`, that cancel's minute may be over, so they are only refused.
+    pub(super) fn handle_looked_up(
+        &mut self,
+        now: Duration,
+        answers: &[(u64, bool)],
+        is_news: bool,
+    ) {
+        let error = if is_news { Error::Cancelled } else { Error::TableSilent };
         for (number, _) in answers.iter().filter(|it| it.1 && it.0 >= OF_A_SLOW_OPEN) {
-            self.handle_answer(now, WaitId(number - OF_A_SLOW_OPEN), Outcome::Cancelled);
+            if let Some(wait) = self.waits.remove(WaitId(number - OF_A_SLOW_OPEN)) {
+                self.give_up(now, wait, error);
+            }
         }
     }
 

@@ -125,9 +125,7 @@ impl Client {
         match reply {
             Reply::LookedUp { cancelled, as_of, begun } => {
                 let is_news = shard.is_news(now, as_of);
-                if is_news {
-                    shard.handle_looked_up(now, &cancelled);
-                }
+                shard.handle_looked_up(now, &cancelled, is_news);
                 self.lookups.handle_reply(index, is_news, &cancelled, begun);
             }
             reply => shard.handle_reply(now, ordinal, reply),

@@ -16,11 +16,6 @@ use crate::setup::Engine;
 const FAILS_AT: Duration = Duration::from_secs(10);
 const PAUSE_MAX: Duration = Duration::from_secs(3);
 
-/// An island's own streams first wait for the table.
-fn pause_max(failure: ZoneFailure) -> Duration {
-    PAUSE_MAX + Duration::from_secs(if failure == ZoneFailure::Island { 30 } else { 0 })
-}
-
 fn three_zones([prefill, decode]: [usize; 2]) -> Scenario {
     let mut scenario = in_zones(3, [3, prefill, decode], 100_000);
     (scenario.setup.is_elastic, scenario.setup.conditions.zone_delay) = (true, USUAL_DELAY);
@@ -36,6 +31,18 @@ impl Scenario {
     /// What the clients have had through a load balancer, long after the first zone has failed.
     fn through(self, failure: ZoneFailure) -> Records {
         self.through_until(failure, 4 * FAILS_AT)
+    }
+
+    /// Only an island's own streams wait longer, since they first wait for the table.
+    #[track_caller]
+    fn must_soon_go_on(self, failure: ZoneFailure, end: Duration) {
+        let wait = Duration::from_secs(if failure == ZoneFailure::Island { 30 } else { 0 });
+        let records = self.through_until(failure, end + wait).0.into_iter();
+        let (inside, outside) = records.partition(|it| it.connections[0].gateway == 0);
+        for (records, limit) in [(inside, PAUSE_MAX + wait), (outside, PAUSE_MAX)] {
+            let pause = Records(records).longest_gap();
+            assert!(pause < limit, "{failure:?}: {pause:?}");
+        }
     }
 
     fn through_until(mut self, failure: ZoneFailure, end: Duration) -> Records {
@@ -61,8 +68,7 @@ impl Records {
 #[test]
 fn a_stream_that_loses_its_gateway_or_its_decode_or_both_soon_goes_on() {
     for failure in <ZoneFailure as clap::ValueEnum>::value_variants() {
-        let pause = long_answers().through_until(*failure, 6 * FAILS_AT).longest_gap();
-        assert!(pause < pause_max(*failure), "{failure:?}: {pause:?}");
+        long_answers().must_soon_go_on(*failure, 4 * FAILS_AT);
     }
 }
 
@@ -78,8 +84,10 @@ fn a_sampled_answer_outlives_the_zone_of_both_its_gateway_and_its_decode() {
         let mut scenario = sampled_answers();
         scenario.scripts.iter_mut().step_by(2).for_each(|it| it.brings_no_id = true);
         // This engine cannot send a stream's pages on, so one on a slow worker finishes there.
-        let pause = scenario.through_until(*failure, 6 * FAILS_AT).longest_gap();
-        assert!(pause < pause_max(*failure), "{failure:?}: {pause:?}");
+        scenario.must_soon_go_on(
+            *failure,
+            FAILS_AT * if *failure == ZoneFailure::Slow { 6 } else { 4 },
+        );
     }
 }
 
