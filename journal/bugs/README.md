@@ -461,3 +461,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A link that breaks refuses requests at once](a-link-that-breaks-refuses-at-once.md)
 - [A table was opened under another secret](a-table-opened-under-another-secret.md)
 - [Restarts kept old answers on the disks](restarts-kept-old-answers-on-disk.md)
+- [A splice after two disks of five were trusted](a-splice-after-trusting-two-disks.md)
+- [The oldest log filled the disks](the-oldest-log-filled-the-disks.md)

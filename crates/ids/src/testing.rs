@@ -22,7 +22,7 @@ impl Group {
         let mut service = Service::new(settings);
         service.set_standing(
             now,
-            Some(Standing { table, term: 1, leader: Leader::Me, shard: Shard::ONLY }),
+            Some(Standing { table, term: 1, leader: Leader::Me, shard: Shard::ONLY, rollbacks: 0 }),
         );
         Self { service, table: Table::new(table) }
     }

@@ -96,6 +96,24 @@ fn three_lost_disks_stop_the_table_until_an_operator_discards_it() {
     assert_normal(&gateway);
 }
 
+/// Only the three that are lost have the streams' last tokens.
+#[test]
+fn a_gateway_stops_when_a_minority_of_the_disks_is_trusted() {
+    let ((mut stage, mut gateway), chat) = (five(), Chat::sampled(1, ENDLESS));
+    let (order, stream) = (from_the_leader(&stage.table), gateway.api().open(&chat));
+    let (lost, behind) = order.split_at(3);
+    stage.table.kill(behind);
+    sleep(Duration::from_secs(1));
+    stage.table.restart(lost, |table| lost.iter().for_each(|&it| table.empty_disk(it)));
+    behind.iter().for_each(|&it| stage.table.replicas[it] = stage.table.replica(it));
+    assert_stopped(&gateway);
+
+    output(&mut stage.table.command("ids trust"));
+    wait_until("the gateway to exit", || !gateway.is_running());
+    chat.assert_cut_short(&stream.answer(), "unavailable");
+    assert_normal(&stage.start("a"));
+}
+
 #[test]
 fn after_a_power_cut_a_majority_waits_for_the_rest_or_for_an_operators_trust() {
     let (mut stage, gateway) = five();

@@ -148,6 +148,11 @@ pub enum LeaseLoss {
     )]
     OtherTable,
     #[error(
+        "`baton ids trust` has let the ID table go on with a minority of its disks, which may lack \
+         tokens that this gateway has delivered. Start the gateway again"
+    )]
+    RolledBack,
+    #[error(
         "a replica that --ids and --shards put in {expected} is in {found}: give every node the same \
          --ids and --shards"
     )]

@@ -40,6 +40,8 @@ pub(super) struct ShardClient {
     pub(super) links: Links,
     /// None until the table has given it a lease.
     pub(super) session: Option<Session<Purpose>>,
+    /// Those of the table that has given it its lease, or is about to.
+    rollbacks: u32,
     acquire_at: Duration,
     pub(super) lease: Lease,
     pub(super) holds: BTreeMap<RequestKey, Hold>,
@@ -77,6 +79,7 @@ impl ShardClient {
             shard,
             links: Links::new(id, replicas),
             session: None,
+            rollbacks: 0,
             acquire_at: Duration::ZERO,
             lease: Lease::new(),
             holds: BTreeMap::new(),
@@ -150,6 +153,17 @@ impl ShardClient {
             // One with no leader may only have come back with the disk of an earlier table.
             Some(it) if is_foreign(&it) && it.leader != Leader::Unknown => {
                 self.lose_lease(LeaseLoss::OtherTable);
+            }
+            // The table may have lost tokens that this gateway has delivered, and be given others.
+            Some(it) if it.rollbacks > self.rollbacks && self.table() == Some(it.table) => {
+                self.lose_lease(LeaseLoss::RolledBack);
+            }
+            Some(it) if it.rollbacks < self.rollbacks && self.table() == Some(it.table) => {
+                self.links.hear(now, ordinal, None);
+            }
+            Some(it) if self.session.is_none() && it.leader != Leader::Unknown => {
+                self.rollbacks = it.rollbacks;
+                self.links.hear(now, ordinal, standing);
             }
             _ => self.links.hear(now, ordinal, standing),
         }

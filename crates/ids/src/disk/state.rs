@@ -188,6 +188,9 @@ pub struct Trust {
     /// A bit for each of their ordinals.
     #[n(1)]
     pub(crate) among: u8,
+    /// How many times that was with only a minority of the disks, which may have lacked commits.
+    #[n(2)]
+    pub(crate) rollbacks: u32,
 }
 
 impl Trust {

@@ -288,6 +288,7 @@ impl Replica {
             shard: self.settings.shard,
             term: member.consensus.term(),
             leader: member.leader(),
+            rollbacks: self.trust.rollbacks,
         })
     }
 

@@ -24,6 +24,8 @@ pub struct Survey {
     trust: Trust,
     #[n(5)]
     pub has_leader: bool,
+    #[n(6)]
+    replicas: usize,
 }
 
 /// An operator's word to one replica. It names the survey that it rests on, and is void if that has changed.
@@ -55,8 +57,14 @@ impl Trust {
         // One that was given up earlier may have committed what the others have since replaced.
         let is_given_up =
             |it: &Survey| it.table.is_some() && it.trust < last && !last.includes(it.ordinal);
-        let among = surveys.iter().filter(|it| !is_given_up(it)).map(|it| 1 << it.ordinal).sum();
-        Self { number: last.number + 1, among }
+        let trusted = surveys.iter().filter(|it| !is_given_up(it));
+        let disks = trusted.clone().filter(|it| it.table.is_some()).count();
+        let may_lose_commits = surveys.iter().any(|it| disks <= it.replicas / 2);
+        Self {
+            number: last.number + 1,
+            among: trusted.map(|it| 1 << it.ordinal).sum(),
+            rollbacks: last.rollbacks + u32::from(may_lose_commits),
+        }
     }
 
     pub fn count(self) -> usize {
@@ -75,6 +83,7 @@ impl Replica {
             is_used: last.or(copy.map(|it| it.position)) > Some(FOUNDING),
             trust: self.trust,
             has_leader: self.member.as_ref().is_some_and(|it| it.consensus.leader().is_some()),
+            replicas: self.settings.replicas,
         }
     }
 

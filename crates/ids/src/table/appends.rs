@@ -102,8 +102,10 @@ fn append_at(
         if records.room.admits_growth(records.at(place).tenant.into(), wanted - room, head.settings)
         {
             room = wanted;
-        } else if head.oldest_in_need.is_none_or(is_oldest) {
-            // One log can always end, and so give its room back.
+        } else if head.oldest_in_need.is_none_or(is_oldest)
+            && records.room.admits_oldest(room, head.settings)
+        {
+            // One log can end, and so give its room back.
             (head.oldest_in_need, room) = (Some((number, now)), needed);
         } else {
             return Err(Rejection::NoRoom);

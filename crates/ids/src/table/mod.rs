@@ -151,6 +151,10 @@ impl Table {
         let Some(lease) = self.live_lease(id) else {
             return notices.push(Notice::Gateway(id, Reply::LeaseEnded(table)));
         };
+        // The gateway has outcomes that this table never gave, so an operator has trusted an old disk.
+        if batch.acknowledged > lease.outcomes.next() {
+            return self.end_lease(id, notices);
+        }
         let Some(applied) = lease.outcomes.receive(&batch) else { return };
         let waited = batch.sent_at.map_or(Duration::ZERO, |it| self.head.now.saturating_sub(it));
         for mut command in batch.commands.into_iter().skip(applied) {

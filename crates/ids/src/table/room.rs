@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | New requests get `busy` at | 8/16 | 13/16 |
 //! | Logs pause, all but the oldest, at | 12/16 | 14/16 |
+//! | The oldest pauses when the others have | 20/16 | 20/16 |
 //!
 //! A share is an equal part of the first half. Above that half, answers that are past their minute go.
 //! The last eighth is for cancels. Every charge is worked out from the records, and none from what a
@@ -95,6 +96,12 @@ impl Room {
             if self.is_within_share(payer, bytes, settings) { 14 } else { 12 },
             settings,
         )
+    }
+
+    /// Whether the oldest log in need, which has `own` bytes, may grow all the same. Logs that have ended keep
+    /// their room for a minute, so it waits for them once they would fill the disks.
+    pub(super) fn admits_oldest(&self, own: u64, settings: Settings) -> bool {
+        self.used().saturating_sub(own) <= settings.room_bytes / 16 * 20
     }
 
     /// Whether an unknown ID may be cancelled.

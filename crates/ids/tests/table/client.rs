@@ -10,7 +10,7 @@ use crate::fleet::{Fleet, State, revoked};
 use crate::{BODY, LEASE, OTHER_BODY, id, lease, ms, new_with, seconds, with};
 
 pub const LEADING: Standing =
-    Standing { table: TableId(1), term: 1, leader: Leader::Me, shard: Shard::ONLY };
+    Standing { table: TableId(1), term: 1, leader: Leader::Me, shard: Shard::ONLY, rollbacks: 0 };
 
 #[test]
 fn a_cancel_at_one_gateway_ends_the_stream_at_another_and_bars_its_id() {

@@ -163,7 +163,8 @@ impl Fleet {
             let index = (ordinal / self.shard_of(ordinal).len()) as u16;
             let (shard, (service, table)) =
                 (Shard { index, count: self.shards }, &mut self.replicas[ordinal]);
-            let standing = Standing { table: table.id(), term: self.terms, leader, shard };
+            let standing =
+                Standing { table: table.id(), term: self.terms, leader, shard, rollbacks: 0 };
             service.set_standing(
                 self.now,
                 Some(standing).filter(|_| !self.rejoining.contains(&ordinal)),

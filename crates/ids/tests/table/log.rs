@@ -31,8 +31,13 @@ impl Log {
     pub fn new() -> Self {
         let settings = Settings::with_lease(LEASE);
         let mut service = Service::new(settings);
-        let standing =
-            Standing { table: TABLE, term: 1, leader: Leader::Other, shard: Shard::ONLY };
+        let standing = Standing {
+            table: TABLE,
+            term: 1,
+            leader: Leader::Other,
+            shard: Shard::ONLY,
+            rollbacks: 0,
+        };
         service.set_standing(Duration::ZERO, Some(standing));
         let (next, told) = (BTreeMap::new(), Vec::new());
         let mut log = Self { table: Table::new(TABLE), settings, service, next, told };

@@ -141,6 +141,17 @@ fn a_log_with_no_room_pauses_and_the_oldest_may_always_grow() {
 }
 
 #[test]
+fn logs_that_end_in_turn_do_not_fill_the_table_without_limit() {
+    let (mut log, long) = (small(), vec![7; 100_000]);
+    let ids = ["a", "b", "c", "d", "e"].map(id);
+    log.check(ids.map(|it| (0, 1, open(it, BODY), opened(0))));
+    let whole = |id| Write { finish: Some(Finish::Length), ..first(id, 0, &long) }.into();
+    // Each is the oldest in need by its turn, and then keeps its room.
+    ids[..4].iter().for_each(|&it| log.check([(1, 1, whole(it), WON)]));
+    log.check([(1, 1, whole(ids[4]), no_room())]);
+}
+
+#[test]
 fn only_cancels_of_unknown_ids_are_limited() {
     let mut log = small();
     log.serve(id("known"), None);

@@ -326,6 +326,9 @@ pub struct Standing {
     pub leader: Leader,
     #[n(3)]
     pub shard: Shard,
+    /// How many times an operator has let the table go on with a minority of its disks.
+    #[n(4)]
+    pub rollbacks: u32,
 }
 
 /// Who leads, as far as a replica knows. A gateway prefers the replica with the greatest.
