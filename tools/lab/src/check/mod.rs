@@ -194,7 +194,7 @@ impl Checker {
     fn is_slow_to_answer(&mut self, record: &Record) -> bool {
         let mut slow = false;
         for connection in &record.connections {
-            let begun = connection.catching_up_since.or(connection.first_token);
+            let begun = connection.first_token;
             let answered = begun.unwrap_or(connection.ended);
             let (wait, gateways) = (connection.sent..answered, [connection.gateway; 2]);
             if self.is_excused(connection.gateway, connection.sent, answered) {

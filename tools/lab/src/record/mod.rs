@@ -47,10 +47,6 @@ pub struct Connection {
     /// How much of the answer the client had before this connection.
     pub resumed_at: u32,
     pub tokens: u32,
-    /// When a resume was told that its answer is being generated again. Only the simulator notes
-    /// this, since only its judge can tell whether there was cause.
-    #[serde(skip)]
-    pub catching_up_since: Option<Duration>,
     pub first_token: Option<Duration>,
     pub last_token: Duration,
     pub longest_gap: Gap,

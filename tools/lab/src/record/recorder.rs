@@ -133,10 +133,6 @@ impl Recorder {
         &self.connections[id.0].0
     }
 
-    pub fn catching_up(&mut self, id: ConnectionId, now: Duration) {
-        self.connections[id.0].0.catching_up_since = Some(now);
-    }
-
     pub fn unlogged(&mut self, id: ConnectionId) {
         self.connections[id.0].0.is_unlogged = true;
     }
