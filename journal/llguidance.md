@@ -20,13 +20,22 @@ Instances are counted for the schemas that the old layer and plain llguidance bo
 
 † From a study before the work, on the 11,338 instances that all of its options accepted.
 
-Over all schemas, no invalid instance ends as a success: the gateway fails each that the grammar allows.
+The six have required properties in another order than their schema's. The rest of the measure, for Baton's rules:
+
+| | Schemas accepted | Valid blocked | Invalid that the grammar allows | Of those, a success |
+|---|---|---|---|---|
+| All of MaskBench | 11,234, with each that the old layer accepted | 212 of 13,904. Of those that were read, nearly all are by that order | 309 of 22,917 | 0 |
+| The Test Suite | 368, where the old layer accepted 132 | 37 of 887, such as `1.0` for an integer, or a `format` as a mere annotation | 225 of 865 | 0 |
+| Every third schema, as a call of Qwen's | 3,117 of 3,153, where it accepted 2,118 † | 50 of 4,094 | | |
+
+The gateway fails six valid instances that the grammar allows. Three have an `if` that their draft ignores, and three a `$dynamicRef` within an `if`.
+The times are from a machine with three runnable threads for each core. Over four runs p99 was 78 to 95 ms, and on every fourth schema it was 98 ms. Python takes about half of it, and llguidance's parser of Lark a quarter.
 
 llguidance's authors keep MaskBench, and have put instances in the order that it wants, so that column flatters every option with an order.
 
 ## Why not llguidance's own JSON
 
-That was the plan, and it compiles three times as fast. Its source showed four ways in which it changes a value, and none has an option:
+That was the plan, and it compiles four times as fast. Its source showed four ways in which it changes a value, and none has an option:
 
 | It allows | So |
 |---|---|
@@ -41,7 +50,7 @@ The old layer had the opposite rule, and refused or narrowed whatever xgrammar c
 | Part | What it gains by itself |
 |---|---|
 | Unlisted properties | Most of the old layer's 465 |
-| Flags in a rule's parameter, for optional properties | Reversed instances that pass: 4,500 of 13,200, where one order lets 400 pass |
+| Flags in a rule's parameter, for optional properties | Reversed instances that pass: 4,604 of 13,210, where one order let 380 of 13,169 † |
 | A class's escapes (`matcher/src/patterns.rs`) | The last 7 of the 92 |
 | Bands of a mantissa's place (`ranges.py`) | `1500e-9`, with the bounds still held |
 
@@ -64,8 +73,11 @@ No value is lost by that, since the model can write each in its turn.
 - llguidance inlines a rule with one way, and loses its parameter. And it judges whether a rule may be empty before it applies `incr`. Both showed as `minProperties` that blocked valid objects.
 - A pattern with a repeated group and a `maxLength` ran out of fuel at the third token, so that length is left to the gateway.
 - The first ranges took 9 ms for each distinct pair of bounds, and 128 tools took 1.4 s. Sharing each band's shape made that 0.4 s.
+- A string with a `maxLength` of 255 could not be followed by its next argument. llguidance ran out of fuel in proving that no text could follow its closing tag, until `without` banned any bytes there. Only the measure showed it.
+- A led model wrote `\u003c` for `<` in a listed string, once that was allowed. Printable ASCII is now written as itself there.
 - A random call showed that ` null ` between tags is a string to the parser, where a string is allowed. Padding is now exact there.
 - An unlisted name could hide from `patternProperties` as `\u0061`.
 - The gateway let content pass if it was too costly to check, since the grammar had been exact. It no longer is, so that is an error.
 
-The engine's side shrank too. A request's `Answer` has all its state of reasoning and grammar, so one function of vLLM's is wrapped where there were seven.
+A request's `Answer` has all its state of reasoning and grammar, so the engine replaces one function where it wrapped six.
+**The code did not shrink**, as it would have by 1,070 lines with llguidance's own JSON. The Python is as long as the layer that it replaces, and `python/matcher` adds 290 lines of Rust.

@@ -5,7 +5,7 @@ from itertools import product
 
 import pytest
 import xgrammar
-from matching import INTEGER, TOKENS, judge, judge_of_tag, tag
+from matching import COMPILER, INTEGER, TOKENS, judge, judge_of_tag, tag
 
 
 def text(value):
@@ -97,3 +97,8 @@ def test_a_format_that_has_no_rules_is_refused(format):
 def test_a_clients_own_grammar_has_no_greedy_lexer(kind, grammar):
     allows = judge(grammar, kind)
     assert allows("((cats))") and not allows("((cat))") and not allows("(cats")
+
+
+def test_no_compiled_grammar_is_kept_for_another_tenant_to_time():
+    assert judge('root ::= "a"', "ebnf")("a")
+    assert COMPILER._xgrammar.get_cache_size_bytes() == 0
