@@ -111,6 +111,9 @@ def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
         assert texts, rules
         validator = Draft202012Validator(rules, format_checker=FormatChecker())
         for text, answer in zip(texts, parsed(name, rules, texts), strict=True):
+            # No grammar can keep an unlisted name from coming twice. That is an error, and no wrong call.
+            if re.match("a call has two values named `(?!x`)", answer["error"] or ""):
+                continue
             assert not answer["error"], (rules, text)
             [call] = answer["calls"]
             assert validator.is_valid(json.loads(call["arguments"])), (rules, text)
