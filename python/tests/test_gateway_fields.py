@@ -398,8 +398,8 @@ def test_no_list_that_would_stall_or_end_vllm_reaches_it(
 
 
 def test_a_schema_that_would_stall_or_end_vllm_is_refused_wherever_it_is(fleet: Fleet) -> None:
-    numbers = {f"p{index}": {"maximum": index + 0.123456789} for index in range(9000)}
-    slow: Json = {"type": "object", "properties": numbers}
+    words = {f"p{index}": {"pattern": rf"\p{{L}}{index}"} for index in range(3000)}
+    slow: Json = {"type": "object", "properties": words}
     deadly: Json = {"type": "object", "properties": {"a": OVERFLOW}}
     for schema in [deadly, slow]:
         tag = {"type": "structural_tag", "format": {"type": "json_schema", "json_schema": schema}}
