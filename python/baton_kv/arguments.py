@@ -55,7 +55,7 @@ def arguments(values: Values, root: Any, style_name: str, wraps_in_newlines: boo
             if any(isinstance(it, str) and style.end in it for it in listed or ()):
                 raise ValueError("this model's calls would take a listed string for a tag")
             is_string = listed is None and "string" in types_of(branch)
-            if is_string and is_any_string(branch):
+            if is_string and is_any_string(rules, branch):
                 texts.append(any_text)
             # The lexer would not leave a string for a container that begins alike.
             elif is_string and container and style.before_text == style.before_json:

@@ -5,12 +5,17 @@ at one place, the longer must not run on into what follows the shorter.
 """
 
 import json
+import re
 from collections.abc import Callable, Hashable, Iterable
 from itertools import count
+
+from ._matcher import Matcher, Vocabulary
 
 # An expression of Lark. One that is empty matches no text, and `EMPTY` matches the empty text.
 Body = str
 EMPTY, ANY_TEXT, NOTHING = '""', "/(?s:.*)/", "/[a&&b]/"
+UNSATISFIABLE = "no answer could keep to it"
+BYTES = Vocabulary([bytes([it]) for it in range(255)])
 
 
 class Rules:
@@ -29,6 +34,11 @@ class Rules:
         """Names a regular expression, which may have `&` and `~`."""
         return self._named("T", body)
 
+    def intersection(self, parts: list[Body]) -> Body:
+        """A terminal for the texts that match them all. llguidance would lead a model up to one with none."""
+        name = self.terminal(" & ".join(parts))
+        return self.once(self._unless_void, name) if len(parts) > 1 else name
+
     def once(self, write: Callable[..., Body], *arguments: Hashable) -> Body:
         """A terminal that is costly to write, and that many values share."""
         if (write, arguments) not in self._written:
@@ -44,9 +54,23 @@ class Rules:
 
     def text(self, start: Body) -> str:
         if not start:
-            raise ValueError("no answer could keep to it")
+            raise ValueError(UNSATISFIABLE)
         lines = (f"{name}: {body or NOTHING}" for name, body in self._bodies.items())
         return "\n".join([f"start: {start}", *lines])
+
+    def _unless_void(self, terminal: str) -> Body:
+        alone, names = Rules(), [terminal]
+        while names:
+            if (name := names.pop()) in self._bodies and name not in alone._bodies:
+                alone.define(name, self._bodies[name])
+                names += re.findall(r"\bT\d+\b", self._bodies[name])
+        try:
+            Matcher(BYTES, alone.text(terminal)).mask()
+        except ValueError as error:
+            if UNSATISFIABLE not in str(error):
+                raise
+            return ""
+        return terminal
 
     def _named(self, prefix: str, body: Body) -> Body:
         if not body or body in self._bodies:

@@ -56,7 +56,7 @@ def numbers(rules: Rules, branch: Branch, is_integer: bool) -> Body:
     for factor in values_of(branch, "multipleOf"):
         if body and is_integer and type(factor) is int and 0 < factor <= 1000:
             multiples = json.dumps({"type": "integer", "minimum": 0, "multipleOf": factor})
-            body = f'({body} & ("-"? %regex {multiples}))'
+            body = rules.intersection([f"({body})", f'("-"? %regex {multiples})'])
         else:
             rules.left_out.add("multipleOf")
     return rules.terminal(body)

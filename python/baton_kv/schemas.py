@@ -49,8 +49,8 @@ class Values:
             return ""
         if (listed := listed_in(branch)) is None:
             return strings(self.rules, branch, spelling)
-        texts = [it for it in listed if isinstance(it, str)]
-        return self.rules.terminal(either(spelling.exactly(it) for it in texts if fits(it, branch)))
+        texts = [it for it in listed if isinstance(it, str) and fits(self.rules, it, branch)]
+        return self.rules.terminal(either(map(spelling.exactly, texts)))
 
     def ways(self, branch: Branch) -> Ways:
         key = tuple(map(id, branch))

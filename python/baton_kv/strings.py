@@ -10,6 +10,8 @@ from .subschemas import Branch, counts_of, values_of
 # The rest of JSON Schema's formats, which the gateway cannot check. Any other is an annotation.
 UNCHECKED_FORMATS = ["json-pointer", "relative-json-pointer", "regex"]
 UNCHECKED_FORMATS += ["iri", "iri-reference", "idn-email", "idn-hostname"]
+# A pattern is all that the gateway asks of these. It asks more of any other that has one.
+WHOLE_FORMATS = ["date", "duration", "ipv4", "ipv6", "uuid", "uri", "uri-reference", "uri-template"]
 
 REPEATED_GROUP = re.compile(r"\)[*+{]")
 
@@ -55,7 +57,7 @@ def strings(rules: Rules, branch: Branch, spelling: Spelling) -> Body:
     least, most = counts_of(branch, "Length")
     if most is not None and least > most:
         return ""
-    patterns = _patterns_of(branch)
+    patterns = _patterns_of(rules, branch)
     parts = [rules.once(spelling.matching, it) for it in patterns]
     if least or most is not None or not parts:
         parts.append(spelling.whole(repeated(rules.terminal(spelling.letter), least, most)))
@@ -63,21 +65,23 @@ def strings(rules: Rules, branch: Branch, spelling: Spelling) -> Body:
     if len(parts) > 1 and any(map(REPEATED_GROUP.search, patterns)):
         rules.left_out.add("pattern")
         del parts[1:]
-    return rules.terminal(" & ".join(parts))
+    return rules.intersection(parts)
 
 
-def is_any_string(branch: Branch) -> bool:
-    return counts_of(branch, "Length") == (0, None) and not _patterns_of(branch)
+def is_any_string(rules: Rules, branch: Branch) -> bool:
+    return counts_of(branch, "Length") == (0, None) and not _patterns_of(rules, branch)
 
 
-def fits(text: str, branch: Branch) -> bool:
+def fits(rules: Rules, text: str, branch: Branch) -> bool:
     least, most = counts_of(branch, "Length")
     is_within = least <= len(text) and (most is None or len(text) <= most)
-    return is_within and all(finds(it, text) for it in _patterns_of(branch))
+    return is_within and all(finds(it, text) for it in _patterns_of(rules, branch))
 
 
-def _patterns_of(branch: Branch) -> list[str]:
+def _patterns_of(rules: Rules, branch: Branch) -> list[str]:
     formats = [it for it in values_of(branch, "format") if isinstance(it, str)]
     if unchecked := next((it for it in formats if it in UNCHECKED_FORMATS), None):
         raise ValueError(f"the `format` `{unchecked}` cannot be enforced")
-    return [*values_of(branch, "pattern"), *filter(None, map(pattern_of_format, formats))]
+    patterns = {it: pattern for it in formats if (pattern := pattern_of_format(it))}
+    rules.left_out |= {f"format: {it}" for it in patterns if it not in WHOLE_FORMATS}
+    return [*values_of(branch, "pattern"), *patterns.values()]

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import pytest
-from trier import Trier
+from matching import COMPILER, INTEGER, STRING, judge
+from trier import Trier, schema
 
 from baton_kv.params import read_wanted
 from baton_kv.trials import Unfit
@@ -27,6 +28,23 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_grammar(grammar[1])
         assert time.process_time() - began < 1
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError)
+def test_a_schema_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier) -> None:
+    rules = STRING | {"pattern": "^((a{1,50}){1,50}){1,50}$"}
+    with suppress(Unfit):
+        trier.run(grammar := schema(rules))
+        [matcher] = COMPILER.compile(*grammar).matchers
+        for token in b'"' + b"a" * 300 + b'"':
+            assert any(matcher.mask()) and matcher.take(token)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_property_that_comes_early_is_not_bent_into_another() -> None:
+    properties = {"total": INTEGER, "tax": INTEGER, "tax_rate": INTEGER}
+    allows = judge({"properties": properties, "required": ["total", "tax"]})
+    assert allows('{"tax"', is_whole=False) or not allows('{"tax', is_whole=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -127,6 +127,55 @@ def test_a_rule_is_held_by_the_grammar_or_else_checked_by_the_gateway(
 
 
 @pytest.mark.parametrize(
+    ("format", "breach"),
+    [
+        ("hostname", "a" * 64),
+        ("email", "a" * 65 + "@b.cd"),
+        ("time", "12:00:60Z"),
+        ("date-time", "2016-12-31T12:00:60Z"),
+    ],
+    ids=lambda it: it[:9],
+)
+def test_a_format_that_only_the_gateway_holds_whole_is_refused_in_an_own_tag(
+    trier: Trier, format: str, breach: str
+) -> None:
+    listed, names = {"enum": [breach], "format": format}, {"propertyNames": {"format": format}}
+    for rules, value in [
+        (STRING | {"format": format}, breach),
+        (listed, breach),
+        (names, {breach: 1}),
+    ]:
+        assert judge(rules)(json.dumps(value))
+        trier.run(schema(rules))
+        with pytest.raises(Unfit, match=f"`format: {format}` cannot be enforced"):
+            trier.run(("own_tag", json.dumps(in_style("json", rules))))
+
+
+@pytest.mark.parametrize("format", ["date", "duration", "ipv4", "uuid", "uri", "password"])
+def test_any_other_format_passes_in_an_own_tag(trier: Trier, format: str) -> None:
+    trier.run(("own_tag", json.dumps(in_style("json", STRING | {"format": format}))))
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        STRING | {"pattern": "^a$", "minLength": 2},
+        STRING | {"pattern": "^[a-z]{5}$", "maxLength": 3},
+        STRING | {"pattern": "^a+$", "format": "date"},
+        INTEGER | {"minimum": 1, "maximum": 5, "multipleOf": 7},
+    ],
+    ids=json.dumps,
+)
+def test_no_answer_is_led_to_a_value_whose_rules_contradict(trier: Trier, rules: Json) -> None:
+    needed = record(a=INTEGER, b=rules)
+    for grammar in [schema(needed), ("structural_tag", json.dumps(in_style("qwen_xml", needed)))]:
+        with pytest.raises(Unfit, match="no answer could keep to it"):
+            trier.run(grammar)
+    allows = judge(record(False, a=INTEGER, b=rules))
+    assert allows('{"a": 1}') and not allows('{"a": 1, "b"', is_whole=False)
+
+
+@pytest.mark.parametrize(
     "rules",
     [
         {"$defs": {"a": STRING | {"$anchor": "a"}}, "$ref": "#a"},

@@ -292,3 +292,16 @@ fn a_stop_string_ends_an_answer_after_its_call() {
     assert_eq!(joined(&events, "tool_calls/0/function/arguments"), ARGUMENTS);
     assert_eq!(joined(&events, "content"), "");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the client got an error")]
+    fn a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written() {
+        let call = "<tool_call>\n<function=w>\n<parameter x>\nParis\n</function>\n</tool_call>";
+        let body = Case::new(&format!("</think>{call}"), &[3]).respond(Framing::Whole, None, 100);
+        assert!(!body.contains("invalid_answer"), "the client got an error");
+        assert!(body.contains(r"<parameter x>\nParis"), "{body}");
+    }
+}
