@@ -75,7 +75,7 @@ class Bills:
         return (c.start + sum(len(event[2]) for event in c.texts if event[0] <= until)) // WIDTH
 
     def fits(self, c, entry):
-        judge, (start, end), slack = self.judge, entry.spans[0], HELD_BACK * bool(c.answer.stops)
+        (start, end), slack = entry.spans[0], HELD_BACK * bool(c.answer.stops)
         facts = (c.model, "batch" if c.is_batch else "interactive", c.answer.prompt_tokens, end - start)
         if facts != (entry.model, entry.kind, entry.prompt_tokens, entry.answer_tokens) or abs(start - c.start // WIDTH) > slack:
             return False

@@ -59,7 +59,8 @@ def commit_times(directory: Path) -> dict[str, float]:
     admin = next(node["admin"] for node in nodes if node["role"] == "gateway")
     text = urllib.request.urlopen(f"{admin}/metrics", timeout=5).read().decode()
     pattern = r'^baton_commit_time_seconds_(?:(sum|count)|bucket\{le="(.*)"\}) (.*)$'
-    return {name or bound: float(value) for name, bound, value in re.findall(pattern, text, re.M)}
+    found = re.findall(pattern, text, re.MULTILINE)
+    return {name or bound: float(value) for name, bound, value in found}
 
 
 def watch_commits(directory: Path, flags: list[str]) -> str:
@@ -123,10 +124,13 @@ def run(fleet: Fleet, first_core: int, seed: int, baton: str) -> str:
     cores = f"{first_core}-{first_core + fleet.cores - 1}"
     command = ["taskset", "-c", cores, baton, "bench", "--json", "--seed", str(seed), *flags]
     report, log = directory / "report", directory / "log"
-    with report.open("w") as stdout, log.open("w") as stderr:
-        with subprocess.Popen(command, env=environment, stdout=stdout, stderr=stderr):
-            has_commits = fleet.name.startswith("new") and not has_zones
-            commits = watch_commits(directory, flags) if has_commits else ""
+    with (
+        report.open("w") as stdout,
+        log.open("w") as stderr,
+        subprocess.Popen(command, env=environment, stdout=stdout, stderr=stderr),
+    ):
+        has_commits = fleet.name.startswith("new") and not has_zones
+        commits = watch_commits(directory, flags) if has_commits else ""
     lines = report.read_text().splitlines()
     if not lines:
         return f"{fleet.name} gave no report: {log.read_text()[-250:]}"
