@@ -30,7 +30,8 @@ Each check had been written for one failure. None asked whether another gateway 
 | renderer is killed with it, as a control | 2 of 467 |
 
 **The tests.** `proxies/sick_gateways.rs` has a dead renderer, a hung one, a cut from the table and a full usage log, each at one gateway and then at both, behind HAProxy and nginx and at Kubernetes' probe.
-Before the fix, the first three failed with one sick gateway. The usage log failed with two, since both left the Service. Envoy's file changed in one path, and was not run.
+Before the fix, the first three failed with one sick gateway. The usage log failed with two, since both left the Service.
+Envoy 1.40 has no such test, and was run once, as three gateways lost their renderers in turn. 2 s after each of the first two, 30 of 30 requests reached a sound gateway. After the third, all 30 got a gateway's own answer.
 
 **What is left.**
 
