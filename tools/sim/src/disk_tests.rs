@@ -206,6 +206,18 @@ fn a_cancelled_id_is_refused_in_time_by_a_table_that_is_slow() {
 }
 
 #[test]
+fn and_whenever_that_table_then_goes_out_of_reach() {
+    for cut_at_ms in (2000..2200).step_by(10) {
+        let calm =
+            Scenario::roomy(3, 2).streaming(FIRST, 500..501, 1, Some(50)).duplicated_after(1500);
+        let (cut, calm) =
+            (calm.cut_off(SECOND), calm.at(SECOND, ..).with(1000..1100, Harm::Kill(SECOND)));
+        let slow = |it: Scenario, replica| it.with(1500..9000, Harm::SlowDisk(replica, SLOW_SYNC));
+        calm.setup.replicas().fold(calm, slow).with(cut_at_ms..3000, cut).must_pass();
+    }
+}
+
+#[test]
 fn a_table_whose_disks_all_hang_counts_as_out_of_reach() {
     let mut calm = Scenario::roomy(3, 2).asking(1100..1102, None).asking(6000..6002, None);
     calm.scripts.iter_mut().step_by(2).for_each(|it| it.brings_no_id = true);

@@ -7,7 +7,7 @@ use baton_protocol::table::{Command, Id, Outcome};
 use super::output::{Error, Event};
 use super::shard::{Purpose, ShardClient};
 use super::turns::Lane;
-use super::waits::{Question, Wait, WaitId};
+use super::waits::{Question, REQUEST_WAIT_MAX, Wait, WaitId};
 use crate::MEMORY;
 
 /// Marks the number of a lookup that a slow open has made. The rest is that of its wait.
@@ -76,7 +76,7 @@ impl ShardClient {
             Question::Cancel(_, cancelled) => {
                 self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
             }
-            Question::Open(key) if self.is_in_reach(now) => {
+            Question::Open(key) if now < wait.since + REQUEST_WAIT_MAX || self.is_in_reach(now) => {
                 if !std::mem::replace(&mut wait.has_looked_up, true)
                     && !self.holds[&key].opening.is_new
                 {

@@ -18,6 +18,10 @@ const REACH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// How long it waits for a table that is in reach. Its first token is due within 5 s.
 const SLOW_OPEN_WAIT_MAX: Duration = Duration::from_secs(4);
 
+/// An open that has waited for this long asks whether its ID is cancelled. If the table goes out of reach
+/// before it has answered that, the refusal still comes within a cancel's 200 ms.
+const LOOK_UP_AFTER: Duration = Duration::from_millis(60);
+
 /// How long a cancel waits. It leaves half of the promised 200 ms to queues and the network.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
 
@@ -63,7 +67,7 @@ pub(super) struct Wait {
 impl Wait {
     pub(super) fn new(since: Duration, question: Question) -> Self {
         let check_after = match question {
-            Question::Open(_) => REQUEST_WAIT_MAX,
+            Question::Open(_) => LOOK_UP_AFTER,
             Question::Cancel(..) => PASS_ON_AFTER,
         };
         Self {
@@ -89,7 +93,7 @@ impl Wait {
     }
 
     pub(super) fn check_later(&mut self, now: Duration) {
-        self.check_at = Some(now + REACH_CHECK_INTERVAL);
+        self.check_at = Some((now + REACH_CHECK_INTERVAL).max(self.since + REQUEST_WAIT_MAX));
     }
 
     /// Asks again after half as long as it has waited, so about ten times in all.
