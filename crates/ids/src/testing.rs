@@ -14,17 +14,39 @@ use crate::{Action, Client, Output, Service, Settings, Table};
 pub struct Group {
     service: Service,
     table: Table,
+    settings: Settings,
+    term: u64,
 }
 
 impl Group {
     /// A table that is new, and so has both restrictions.
     pub fn new(now: Duration, table: TableId, settings: Settings) -> Self {
+        Self::leading(now, Table::new(table), settings, 1)
+    }
+
+    /// Starts again in a later term, with only what a snapshot's bytes hold. Its links must have been closed.
+    pub fn restart(&mut self, now: Duration) {
+        let (mut table, mut cursor) = (Table::new(self.table.id()), Some(Default::default()));
+        while let Some(at) = cursor {
+            let (chunk, next) = self.table.chunk(at, 4096);
+            let bytes = minicbor::to_vec(chunk).expect("a vector has room");
+            table.absorb(minicbor::decode(&bytes).expect("it has just been encoded"));
+            cursor = next;
+        }
+        *self = Self::leading(now, table, self.settings, self.term + 1);
+    }
+
+    fn leading(now: Duration, table: Table, settings: Settings, term: u64) -> Self {
         let mut service = Service::new(settings);
-        service.set_standing(
-            now,
-            Some(Standing { table, term: 1, leader: Leader::Me, shard: Shard::ONLY, rollbacks: 0 }),
-        );
-        Self { service, table: Table::new(table) }
+        let standing = Standing {
+            table: table.id(),
+            term,
+            leader: Leader::Me,
+            shard: Shard::ONLY,
+            rollbacks: 0,
+        };
+        service.set_standing(now, Some(standing));
+        Self { service, table, settings, term }
     }
 
     /// A table with no restrictions, and a lease of ten minutes.

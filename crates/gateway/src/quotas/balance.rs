@@ -33,6 +33,9 @@ const UNCONFIRMED_DIVISOR: u64 = 200;
 /// Room is kept for a paused stream to become twice as long, or for about a minute of it.
 const WANTED_TOKENS_MAX: u32 = 2000;
 
+/// So many streams can wait for their turn at the credit.
+const TURNS_MAX: usize = 64;
+
 #[derive(Default)]
 pub(super) struct Balance {
     /// None once it has been lifted.
@@ -48,6 +51,8 @@ pub(super) struct Balance {
     /// Those that have been promised since then, of which only one replica has heard.
     unreported_promises: u64,
     unconfirmed: Unconfirmed,
+    /// The streams that have found no credit, in the order of their turns, and when each last asked.
+    short_of_credit: Vec<(RequestKey, Duration)>,
 }
 
 /// The tokens in reports that no replica has answered yet.
@@ -100,7 +105,8 @@ impl Balance {
         let has_room = next_fits && !self.is_paused;
         let room = if has_room { self.percent(PAUSE_PERCENT) - self.taken() } else { 0 };
         let is_owed = starts_reader && (is_promised || (next_fits && credit > 0));
-        let tokens = room.min(credit).max(is_owed.into()).min(ready.into());
+        let own_credit = self.take_turn(now, claim.key, credit, room.min(ready.into()));
+        let tokens = own_credit.max(is_owed.into()).min(ready.into());
 
         let (mut used, mut promised) = (tokens, 0);
         if counted == 0 && tokens > 0 {
@@ -119,6 +125,21 @@ impl Balance {
             self.ledger.wanted.set(claim.key, wanted.max(if tokens == 0 { next } else { 1 }));
         }
         Grant { tokens: tokens as u32, is_paused }
+    }
+
+    /// How much of what it wants a stream may have of the credit. Each that waits before it is left a token.
+    fn take_turn(&mut self, now: Duration, key: RequestKey, credit: u64, wanted: u64) -> u64 {
+        let waiting = &mut self.short_of_credit;
+        waiting.retain(|&(_, asked_at)| now < asked_at + ANSWER_WAIT_MAX);
+        let place = waiting.iter().position(|it| it.0 == key);
+        let tokens = wanted.min(credit.saturating_sub(place.unwrap_or(waiting.len()) as u64));
+        match (place, tokens == 0 && wanted > 0) {
+            (Some(place), true) => waiting[place].1 = now,
+            (Some(place), false) => _ = waiting.remove(place),
+            (None, true) if waiting.len() < TURNS_MAX => waiting.push((key, now)),
+            (None, _) => {}
+        }
+        tokens
     }
 
     /// Counts all of a whole answer, or nothing yet. Its room is promised before it is used, so that

@@ -49,6 +49,9 @@ const STALLED_AFTER: Duration = Duration::from_millis(100);
 /// Ten syncs of the slowest disk that is waited for. A request with no ID can still be served in time.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 
+/// No request waits this long for its open.
+const OPEN_REFUSED_BY: Duration = Duration::from_secs(5);
+
 /// With this many commands waiting, none is added that can be refused.
 const PENDING_MAX: usize = 8 * WINDOW;
 
@@ -342,5 +345,11 @@ impl<T> Session<T> {
 fn as_sent_after(command: &Command, waited: Duration) -> Command {
     let mut command = command.clone();
     table::age(&mut command, waited);
+    // Its request has been refused, so it must not take the ID from an answer of another body.
+    if let Command::Open(open) = &mut command
+        && waited >= OPEN_REFUSED_BY
+    {
+        open.body = None;
+    }
     command
 }

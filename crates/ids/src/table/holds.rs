@@ -1,5 +1,7 @@
 //! Opening an ID, and closing it. A gateway holds an ID from before its first token until after its last.
 
+use std::time::Duration;
+
 use baton_protocol::BodyDigest;
 use baton_protocol::table::{LeaseId, Open, Outcome, Slot};
 
@@ -13,7 +15,7 @@ use super::{RuleMistake, Table};
 const RESERVED_TOKENS_MAX: u32 = 4096;
 
 impl Table {
-    pub(super) fn open(&mut self, lease: LeaseId, open: Open) -> Outcome {
+    pub(super) fn open(&mut self, lease: LeaseId, open: Open, waited: Duration) -> Outcome {
         let (now, Open { slot, id, body, is_new, .. }) = (self.head.now, open);
         let (place, held) = (self.records.find(id.key), self.lease(lease).held.get(slot));
         let record = place.map(|it| self.records.at(it));
@@ -35,7 +37,7 @@ impl Table {
                 Outcome::Done
             }
             (_, Some(_)) if is_retry => self.join(lease, open),
-            (_, Some(body)) => self.begin(lease, open, body),
+            (_, Some(body)) => self.begin(lease, open, body, waited),
         }
     }
 
@@ -50,13 +52,15 @@ impl Table {
     }
 
     /// Opens an ID that has no answer, or one of another body.
-    fn begin(&mut self, lease: LeaseId, open: Open, body: BodyDigest) -> Outcome {
+    fn begin(&mut self, lease: LeaseId, open: Open, body: BodyDigest, waited: Duration) -> Outcome {
         let (now, Open { slot, id, tokens_max, .. }) = (self.head.now, open);
         if self.has_expired(open, body) {
             return Outcome::Expired;
         }
+        // An open that was sent within the ID's minute may have been refused since, and must not end an answer.
+        let sent_at = now.saturating_sub(waited);
         let taken =
-            self.records.get(id.key).filter(|it| it.answer.is_some() && !it.has_lapsed(now));
+            self.records.get(id.key).filter(|it| it.answer.is_some() && !it.has_lapsed(sent_at));
         if let Some(may_be_freed) = taken.map(|it| it.is_only_held(now)) {
             self.hold(lease, open, |it| it.hold(lease, slot, false));
             return if may_be_freed { Outcome::Waiting } else { Outcome::Conflict };

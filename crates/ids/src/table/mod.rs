@@ -162,7 +162,7 @@ impl Table {
             let outcome = match command {
                 // Its request was refused long ago, and its gateway may not live to close it.
                 Command::Open(_) if waited >= MEMORY => Outcome::Waiting,
-                command => self.execute(id, command, notices),
+                command => self.execute(id, command, waited, notices),
             };
             let Some(lease) = self.live_lease(id) else { return };
             lease.outcomes.push(outcome);
@@ -171,9 +171,15 @@ impl Table {
         notices.push(Notice::Applied(id, first, outcomes));
     }
 
-    fn execute(&mut self, lease: LeaseId, command: Command, notices: &mut Vec<Notice>) -> Outcome {
+    fn execute(
+        &mut self,
+        lease: LeaseId,
+        command: Command,
+        waited: Duration,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
         match command {
-            Command::Open(open) => return self.open(lease, open),
+            Command::Open(open) => return self.open(lease, open, waited),
             Command::Append(appends) => return self.append_all(lease, &appends),
             Command::Cancel { id, number, late_by } => {
                 return self.cancel(lease, id, number, late_by.unwrap_or_default(), notices);

@@ -254,6 +254,7 @@ impl Fleet {
     /// All its replicas start again from their disks.
     pub fn restart_the_table(&mut self) {
         self.break_links(|_, to| to == TABLE);
+        self.table.restart(self.now);
     }
 
     /// An operator discards it, and founds another.

@@ -576,24 +576,20 @@ fn an_answer_whose_gateway_is_paused_for_an_hour_is_expired_and_gets_no_other_te
     fleet.whole("g1", &chat()).assert_failed_with(EXPIRED);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a refused request took the ID")]
-    fn another_body_that_was_refused_within_the_minute_does_not_take_the_id_later() {
-        let is_kept_if_the_open_comes_after = |delay: Duration| {
-            let mut fleet = Fleet::new(&PAIR);
-            let start = fleet.first_tokens("g0", &chat());
-            fleet.run(55 * SECOND);
-            fleet.stalled.insert(("g1", TABLE));
-            fleet.whole("g1", &chat_of("id", TokenId(10))).assert_failed_with("table");
-            fleet.run(delay);
-            fleet.heal();
-            fleet.run(2 * SECOND);
-            fleet.whole("g1", &chat()).tokens.starts_with(&start.tokens)
-        };
-        assert!(is_kept_if_the_open_comes_after(SECOND), "the control");
-        assert!(is_kept_if_the_open_comes_after(10 * SECOND), "a refused request took the ID");
+#[test]
+fn another_body_that_was_refused_within_the_minute_does_not_take_the_id_later() {
+    for is_resent in [false, true] {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.run(55 * SECOND);
+        fleet.stalled.insert(("g1", TABLE));
+        fleet.whole("g1", &chat_of("id", TokenId(10))).assert_failed_with("table");
+        if is_resent {
+            fleet.sever("g1", TABLE);
+        }
+        fleet.run(10 * SECOND);
+        fleet.heal();
+        fleet.run(2 * SECOND);
+        assert_is_kept(&mut fleet, &start);
     }
 }

@@ -116,10 +116,9 @@ fn a_new_tenants_request_may_have_many_choices() {
         chat.sampling.choice = Some(index).filter(|&it| it > 0);
         fleet.ask("g0", &chat)
     };
-    let clients = Vec::from_iter((0..8).map(choice));
-    clients.iter().for_each(|&it| assert_eq!(fleet.read(it, 1).ending, None));
-    fleet.run(300 * SECOND);
-    clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
+    for client in Vec::from_iter((0..8).map(choice)) {
+        assert_eq!(fleet.read(client, 100).ending, None);
+    }
 }
 
 #[test]

@@ -97,7 +97,7 @@ fn forget_a_takeover(is_paused: bool, forget: fn(&mut Fleet)) {
     fleet.restart_the_table();
     fleet.gateways.extend(paused);
     fleet.heal();
-    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+    assert_eq!(fleet.read_or_resume(client).answer(), answer, "it had two endings");
 }
 
 #[test]
@@ -109,16 +109,19 @@ fn a_stream_does_not_go_on_once_its_rivals_minute_may_be_over() {
 
 #[test]
 fn a_stream_outlives_its_decode_just_as_the_table_returns_from_a_long_outage() {
-    let mut fleet = Fleet::new(&PAIR);
-    let client = fleet.ask("g0", &Chat { max_tokens: 8000, ..chat() });
-    fleet.read(client, 10);
-    let home = fleet.busy_decode();
-    fleet.cut_off(TABLE);
-    fleet.run(28 * SECOND);
-    fleet.kill(home);
-    fleet.restart_the_table();
-    fleet.heal();
-    fleet.read_all(client).answer();
+    for seconds in [28, 70] {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &Chat { max_tokens: 8000, ..chat() });
+        fleet.read(client, 10);
+        let home = fleet.busy_decode();
+        fleet.cut_off(TABLE);
+        fleet.run(seconds * SECOND);
+        fleet.kill(home);
+        fleet.restart_the_table();
+        fleet.heal();
+        let read = if seconds < 30 { Fleet::read_all } else { Fleet::read_or_resume };
+        read(&mut fleet, client).answer();
+    }
 }
 
 /// It began with no table, and has left its first stream on a decode that stood still.
@@ -174,7 +177,7 @@ fn a_stream_does_not_go_on_once_a_rival_with_a_stream_of_its_own_has_died_with_t
     fleet.kill("g1");
     fleet.restart_the_table();
     fleet.heal();
-    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+    assert_eq!(fleet.read_or_resume(client).answer(), answer, "it had two endings");
 }
 
 fn lose_an_unlisted_rival(moves: bool, outage: Duration) {
@@ -194,8 +197,8 @@ fn lose_an_unlisted_rival(moves: bool, outage: Duration) {
     fleet.run(outage);
     fleet.restart_the_table();
     fleet.heal();
-    let own = fleet.read_all(client).tokens;
-    assert!(told.starts_with(&own) || own.starts_with(&told), "it had two endings");
+    let own = fleet.read_or_resume(client).answer();
+    assert!(own.starts_with(&told), "it had two endings");
 }
 
 #[test]
@@ -213,10 +216,10 @@ fn a_stream_goes_on_if_its_rival_never_won_and_has_reached_the_new_table() {
     let duplicate = fleet.ask("g1", &chat());
     fleet.run(3 * STEP);
     fleet.stalled = [("g0", TABLE), ("g1", TABLE)].into();
-    fleet.read_all(duplicate).assert_failed_with("table");
+    fleet.run(SECOND);
     fleet.restart_the_table();
     fleet.heal();
-    fleet.read_all(client).answer();
+    assert_eq!(fleet.read_all(client).answer(), fleet.read_all(duplicate).answer());
 }
 
 #[test]
@@ -307,7 +310,7 @@ fn a_paused_stream_does_not_go_on_once_every_witness_of_an_unlisted_rival_has_di
     fleet.restart_the_table();
     fleet.gateways.extend(paused);
     fleet.heal();
-    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+    assert_eq!(fleet.read_or_resume(client).answer(), answer, "it had two endings");
 }
 
 #[test]
@@ -348,7 +351,7 @@ fn a_stream_that_was_cut_off_does_not_go_on_once_every_witness_of_its_rival_has_
     fleet.restart_decodes();
     fleet.restart_the_table();
     fleet.heal();
-    assert!(answer.starts_with(&fleet.read_all(client).tokens), "it had two endings");
+    assert_eq!(fleet.read_or_resume(client).answer(), answer, "it had two endings");
 }
 
 #[test]
