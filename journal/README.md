@@ -10,7 +10,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 3. **[A seal is bound to the prompt](seals.md)**, and made when the page is computed. So it catches a stranger's intact page, and a cache can still share it.
 4. **[One kind of worker](one-worker.md)**, with one pool, in which a page without a pin is a weak reference. The prefix cache, resumes and [elastic roles](elastic-roles.md) all rest on that.
 5. **[The simulator runs the real nodes](simulator.md)**, which have no I/O and no clock. A test is trusted once it has been [seen to fail](breaking-the-rules.md).
-6. **[The worker keeps the stream](streams-that-outlive-their-gateway.md)** when its gateway dies. A resume went from 115 s to 130 ms, with no second copy of anything.
+6. **[The answer lives in the table](answers-in-the-table.md).** A token is delivered only once it is on disk. That replaced [backups](sampled-answer-backups.md) and [takeovers](answer-takeover.md), and made [the worker's copy](streams-that-outlive-their-gateway.md) a cache.
 7. **[Request IDs live in one replicated table](id-table.md).** It replaced [three homes for each ID](one-owner-for-each-id.md), which needed an operator after every lost gateway.
 8. **[Admit only against measured room](links-are-a-resource.md)**, links included. Refuse first, slow second, and [never stop a stream to move it](a-stream-keeps-stepping.md).
 9. **[Only tokens wait](a-plainer-gateway.md).** That one rule on plain tokio replaced an executor of our own, with its case for each attack.
@@ -146,6 +146,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Tests and tools
 
 - [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
+- [CI in lanes](ci-in-lanes.md)
 - [Disks in the simulator](disks-in-the-simulator.md)
 - [`baton up` keeps its table](up-keeps-its-table.md)
 - [The simulator and the ID table](id-table-in-the-simulator.md)

@@ -14,8 +14,8 @@ With [one replicated table](id-table.md), the question has one place to be asked
 ## The decision
 
 The table names an answer's owner: a version, a gateway, a decode and a stream. Every resume, duplicate, replay, move and reconnection reads the owner,
-detaches it and takes its log, swaps, and only then delivers. [`Takeover`](../crates/gateway/src/takeover/mod.rs) is those steps as an enum of six states, with no
-I/O and none of the gateway's other parts. [`recovery.rs`](../crates/gateway/src/request/recovery.rs) carries them out, behind one call in `Request::advance`.
+detaches it and takes its log, swaps, and only then delivers. `Takeover` is those steps as an enum of six states, with no
+I/O and none of the gateway's other parts. `recovery.rs` carries them out, behind one call in `Request::advance`.
 
 What went with it:
 

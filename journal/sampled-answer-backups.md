@@ -12,7 +12,7 @@ From outside, a zone that has lost power looks like one that is cut off and stil
 | Put the last few tokens in each event id | Not built. No token would wait, but every event would be longer, and log-probabilities would not fit |
 | Wait for the holder for 200 ms, and let only the stream's one reader go on from the backup | Built first, and released in 0e5492c2 behind a flag. It gave up the third: a client that resumed and also read on got two endings. So it was off, and answers were lost |
 | Deliver only what the holder has, and name the holder's process in the table and in event ids | Not built. It needs new rules in every replica, and a fourth number in an event id, which 0e5492c2 cannot read |
-| **Deliver only what the holder has, and give each version one holder for life** | Built. It gives up the first. [`request/backup.rs`](../crates/gateway/src/request/backup.rs) has the rules |
+| **Deliver only what the holder has, and give each version one holder for life** | Built. It gives up the first. `request/backup.rs` has the rules |
 
 ## Why the table need not name the holder
 

@@ -6,7 +6,7 @@
 
 **The cause.** A recall was sent once, to the holders that today's list gave for the lost gateway. Silence counted as "none", as did the reply of a holder that had used up a tick's budget for long logs. A gateway that had left the list had no holders, and new gateways displaced the real one.
 
-**The fix.** A [search](../../crates/gateway/src/request/search.rs) asks the likely holders, and then every gateway outside the lost zone. Only a reply takes one off its list, and a busy one says that it has put the call off. A gateway remembers where a lost one's last backup was found. The fake model's answer is generated again meanwhile.
+**The fix.** A search asks the likely holders, and then every gateway outside the lost zone. Only a reply takes one off its list, and a busy one says that it has put the call off. A gateway remembers where a lost one's last backup was found. The fake model's answer is generated again meanwhile.
 A sampled answer is called lost, with "Ask again with a new ID", only after two rounds in which every source has denied it.
 
 **The other option** was to name the holders in the table's owner. A holder changes with no swap, so that list would go stale, and a swap for each change would stop a sampled stream while the table is silent. An ID that the table never heard of would have no list either.

@@ -6,7 +6,7 @@
 
 **The cause.** An ID is sampled only once each of its holders has shown that it made no token, and the proof is that gateway's empty log. The second try gave the ID and all of its holders a new minute at the homes, but the first gateway dropped its log after its own.
 
-**The fix.** An empty log gets a new minute whenever another gateway asks for the turn, and when it gives the turn back ([`retry_cache.rs`](../../crates/gateway/src/retry_cache.rs)). So it lasts as long as its ID.
+**The fix.** An empty log gets a new minute whenever another gateway asks for the turn, and when it gives the turn back (`retry_cache.rs`). So it lasts as long as its ID.
 An empty log cannot become false: any later request at that gateway takes it out of the cache first. No rule for who may sample has changed.
 
 **The tests.** In `cargo test -p baton-sim --test sampling`: `tries_that_had_no_token_do_not_stand_in_the_way_of_a_later_one`.

@@ -6,7 +6,7 @@
 
 **The cause.** A log's minute began when its stream ended, and its ID's when its last client left. A replay renewed only the ID. Nothing gave a log back to a decode that had restarted.
 
-**The fix.** A replay ends with a reminder to its decode. While a client is connected, [each reminder](../../crates/gateway/src/gateway/reminders.rs) also renews the gateway's own copy, and gives the log to its decode again if their link is new.
+**The fix.** A replay ends with a reminder to its decode. While a client is connected, each reminder also renews the gateway's own copy, and gives the log to its decode again if their link is new.
 
 **The test.** `cargo test -p baton-sim -- a_replay_renews is_given_back`. Both failed before.
 

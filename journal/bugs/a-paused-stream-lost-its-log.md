@@ -6,7 +6,7 @@
 
 **The cause.** Each kind of pause had its own path. Only that for a tenant's limit, and an ended answer, reminded the decode. Nothing reminded a holder.
 
-**The fix.** [One rule](../../crates/gateway/src/request/reminders.rs): an answer that has begun, and has no running stream, reminds both every 2 s. A holder that lacks the log then asks for it. The limit's own timer is gone.
+**The fix.** One rule: an answer that has begun, and has no running stream, reminds both every 2 s. A holder that lacks the log then asks for it. The limit's own timer is gone.
 A decode that drains or dies during the pause would take the log with it. So the gateway then gives the sealed log to another with the same weights, and names that one in the table.
 
 **The test.** `cargo test -p baton-sim -- paused_for_minutes keeps_its_backup and_then_its_gateway`. All four failed before.

@@ -7,7 +7,7 @@
 **The cause.** Each change of the list redraws the grid, and a gateway hung up on the workers that had left its rows. A worker cannot tell that from a death, and so stays 30 s for that gateway's clients.
 The workers of streams that a gateway had taken over were left in the same way.
 
-**The fix.** A gateway [keeps such a link](../../crates/gateway/src/router/goodbyes.rs) until its last log there has expired, and then says goodbye. Meanwhile a draining worker hears from it, as from any gateway, and exits at once.
+**The fix.** A gateway keeps such a link until its last log there has expired, and then says goodbye. Meanwhile a draining worker hears from it, as from any gateway, and exits at once.
 None of 106 drains now took over 0.8 s.
 
 A goodbye at once would be simpler. But if that gateway then died or drained, the worker would have a sampled answer's last copy, and would exit with it. Over a link that is kept, it sees the death, or is told to stay.
