@@ -15,7 +15,7 @@ use baton_protocol::table::{LeaseStatus, Order, Shard};
 use baton_runtime::Secret;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::state_dir::Entry;
 
@@ -29,7 +29,6 @@ const FOUNDED: &str = "founded";
 const POLL: Duration = Duration::from_millis(5);
 /// From when the replicas have read their disks.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
-const WHOLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct OwnTable {
     directory: PathBuf,
@@ -142,17 +141,6 @@ fn how_to_discard(directory: &Path) -> String {
         "remove {} to start a new one, which knows no earlier ID or cancel",
         directory.display()
     )
-}
-
-/// Returns once every replica votes, and no gateway refuses an ID or a cancel. A trouble that lasts,
-/// such as a disk that is nearly full, is for `baton status` to report.
-pub(super) async fn until_whole(nodes: &[Entry]) {
-    let whole = async {
-        while !ask(nodes, &[Role::Gateway, Role::Ids]).await.troubles.is_empty() {
-            sleep(POLL).await;
-        }
-    };
-    _ = timeout(WHOLE_TIMEOUT, whole).await;
 }
 
 pub(super) async fn ask(nodes: &[Entry], roles: &[Role]) -> FleetStatus {
