@@ -14,7 +14,7 @@ It also watched its gateways for ever, to know when a new table could be confirm
 
 **A wrong first try** had the list of members written after the gateways had started, as before. Tests with zones set up their relays from that list, and the replicas need those relays to elect a leader. So the list is now written first.
 
-**Starting got quicker**, although it syncs: 277 to 431 ms for a first run and 278 to 498 ms for a later one, against 545 to 714 ms before. Each is seven starts of `baton up --decode 1`, until `fleet.json`, in the test profile on four busy cores.
+**Starting got quicker**, although it syncs: 299 to 351 ms for a first run and 289 to 429 ms for a later one, against 531 to 673 ms before. Each is seven starts of `baton up --decode 1`, until `fleet.json`, in the test profile on four busy cores.
 
 ## Tests on one disk
 
