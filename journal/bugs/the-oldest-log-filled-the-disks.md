@@ -8,6 +8,8 @@
 
 **Fix.** The oldest waits while the others have over 5/4 of the room. The disk has four times the room, which holds two snapshots of about 3/2 and a log that is overdue. A ceiling of the room itself was not taken: one dead gateway's large log would then pause every other for a lease.
 
-**What is left.** One log that is itself over a quarter of the room can still pass what the disk holds. That takes a disk of under 16 MiB for 262,144 tokens, or more with log-probabilities.
+**A wrong guess.** That alone paused every stream for good when `--memory` was lowered under running ones, as the same check then showed: none could grow, so none ended. The oldest now waits only while some log has ended.
+
+**What is left.** The oldest log's tenant can still keep the table over 13/16, so that others get `busy`. One log that is itself over a quarter of the room can still pass what the disk holds. That takes a disk of under 16 MiB for 262,144 tokens, or more with log-probabilities.
 
 **Test.** `logs_that_end_in_turn_do_not_fill_the_table_without_limit`, which failed before.

@@ -71,7 +71,9 @@ impl Footprint {
             Some(_) => Kind::Unfinished,
         };
         let is_idle = record.holders.is_empty() && record.unanswered == 0;
-        let charge = Charge { bytes, cancels: record.is_cancelled.into() };
+        let has_ended = record.answer.as_ref().is_some_and(|it| it.finish.is_some());
+        let charge =
+            Charge { bytes, cancels: record.is_cancelled.into(), endings: has_ended.into() };
         Self { charge, idle: is_idle.then_some((kind, record.known_until)) }
     }
 }

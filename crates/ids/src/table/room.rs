@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | New requests get `busy` at | 8/16 | 13/16 |
 //! | Logs pause, all but the oldest, at | 12/16 | 14/16 |
-//! | The oldest pauses when the others have | 20/16 | 20/16 |
+//! | The oldest waits for ended logs when the others have | 20/16 | 20/16 |
 //!
 //! A share is an equal part of the first half. Above that half, answers that are past their minute go.
 //! The last eighth is for cancels. Every charge is worked out from the records, and none from what a
@@ -35,6 +35,8 @@ impl From<Tenant> for Payer {
 pub(super) struct Charge {
     pub(super) bytes: u64,
     pub(super) cancels: u64,
+    /// How many logs have ended, and so will soon give their room back.
+    pub(super) endings: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,6 +63,7 @@ impl Room {
         for charge in [&mut self.total, &mut *own] {
             charge.bytes = charge.bytes + after.bytes - before.bytes;
             charge.cancels = charge.cancels + after.cancels - before.cancels;
+            charge.endings = charge.endings + after.endings - before.endings;
         }
         if own.bytes == 0 {
             self.by_payer.remove(&payer);
@@ -101,7 +104,7 @@ impl Room {
     /// Whether the oldest log in need, which has `own` bytes, may grow all the same. Logs that have ended keep
     /// their room for a minute, so it waits for them once they would fill the disks.
     pub(super) fn admits_oldest(&self, own: u64, settings: Settings) -> bool {
-        self.used().saturating_sub(own) <= settings.room_bytes / 16 * 20
+        self.total.endings == 0 || self.used().saturating_sub(own) <= settings.room_bytes / 16 * 20
     }
 
     /// Whether an unknown ID may be cancelled.

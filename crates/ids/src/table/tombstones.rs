@@ -12,7 +12,7 @@ use super::room::{Charge, Payer, Room};
 const LIFETIME: Duration = Duration::from_secs(3600);
 
 /// What one takes in the tree, by `examples/table_speed.rs`.
-const CHARGE: Charge = Charge { bytes: 40, cancels: 0 };
+const CHARGE: Charge = Charge { bytes: 40, cancels: 0, endings: 0 };
 
 /// The names are cut into 2^18 parts, and one is swept in each millisecond, so all are in 262 s.
 const PART_BITS: u32 = 18;

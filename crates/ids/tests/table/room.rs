@@ -152,6 +152,16 @@ fn logs_that_end_in_turn_do_not_fill_the_table_without_limit() {
 }
 
 #[test]
+fn the_oldest_log_still_grows_when_unfinished_ones_overfill_a_smaller_room() {
+    let (mut log, long) = (Log::lasting(), vec![7; 100_000]);
+    let ids = ["a", "b", "c", "d", "e"].map(id);
+    log.check(ids.map(|it| (0, 1, open(it, BODY), opened(0))));
+    log.check(ids.map(|it| (0, 1, first(it, 0, &long).into(), WON)));
+    log.settings.room_bytes = ROOM;
+    log.check([(0, 1, next(ids[0], 100_000, &long).into(), WON)]);
+}
+
+#[test]
 fn only_cancels_of_unknown_ids_are_limited() {
     let mut log = small();
     log.serve(id("known"), None);
