@@ -43,4 +43,12 @@ Each was run on 150 seeds, and those in rejoining on the ones among them that lo
 
 ## The sweep
 
-The goal of 300,000 fresh seeds has not been run.
+The goal of 300,000 fresh seeds has not been run: a core does two or three a second. While the fixes went in, about 16,000 ran outside the tests. The last 4,600 were fresh, in blocks of 200 from 77,010,000 on
+within twelve kinds, of which 400 were the table's from 10,077,010,200. Five failed:
+
+| Seeds | Cause |
+|---|---|
+| 3,000,077,010,835 and 4,000,077,011,533 | [A lookup that left too late](bugs/opens-that-waited-for-a-slow-table.md). Both now pass |
+| 6,077,011,184 | [A half-open link](bugs/a-heartbeat-on-a-half-open-link.md). It now passes |
+| 4,000,077,012,727 | An answer of 9,000 tokens paused for room on disks of 256 KiB, as it should. The judge now allows that, and the seed has not been run again |
+| 4,000,077,014,039 | Such a pause too, of as long an answer on such disks. It has not been run again either |

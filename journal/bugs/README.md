@@ -464,3 +464,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A splice after two disks of five were trusted](a-splice-after-trusting-two-disks.md)
 - [The oldest log filled the disks](the-oldest-log-filled-the-disks.md)
 - [Rules that no grammar held](rules-that-no-grammar-held.md)
+- [A heartbeat on a half-open link](a-heartbeat-on-a-half-open-link.md)

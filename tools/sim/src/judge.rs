@@ -35,6 +35,9 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// For replicas that have all healed to rejoin, or to be trusted, and to elect a leader.
 const TABLE_RECOVERY: Duration = Duration::from_secs(10);
 
+/// The table reserves room for so many tokens of an answer. A longer one may have to wait for more.
+const RESERVED_TOKENS: u32 = 4096;
+
 /// What came of a scenario.
 pub struct Run {
     pub checker: Checker,
@@ -173,9 +176,12 @@ impl Scenario {
             let pauses =
                 pauses(connection).flat_map(|it| excuses.calm_parts(record, connection, it));
             let is_long = |it: &Range<Duration>| it.end.saturating_sub(it.start) > PAUSE_MAX;
-            for pause in
-                pauses.filter(|it| is_long(it) && !self.was_decode_full(record, it.clone(), all))
-            {
+            let lacks_room = |it: &Range<Duration>| {
+                self.was_decode_full(record, it.clone(), all)
+                    || (connection.position() >= RESERVED_TOKENS
+                        && self.could_fill_the_table(it.start, all))
+            };
+            for pause in pauses.filter(|it| is_long(it) && !lacks_room(it)) {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
         }

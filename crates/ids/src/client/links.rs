@@ -25,6 +25,8 @@ const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(75);
 /// Longer than an election on slow disks. Replicas that have no leader by then do not reach each other.
 const LEADERLESS_MAX: Duration = Duration::from_millis(1500);
 
+const REPEATED_AFTER: Duration = Duration::from_millis(500);
+
 /// Time for TCP to send a packet again several times. After that, a new connection is quicker.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -49,6 +51,8 @@ struct Link {
     heard_at: Duration,
     /// When the heartbeat that is still unanswered was sent.
     asked_at: Option<Duration>,
+    /// That one has been sent again. If the far end has gone, only a write finds that out.
+    is_repeated: bool,
     is_doubted: bool,
     /// Its last heartbeat was answered in time to open an ID.
     is_near: bool,
@@ -90,6 +94,7 @@ impl Links {
             standing: None,
             heard_at: now,
             asked_at: Some(now),
+            is_repeated: false,
             is_doubted: false,
             is_near: false,
         });
@@ -128,11 +133,15 @@ impl Links {
                     *slot = None;
                     self.actions.push(Action::HangUp(ordinal));
                 }
+                Some(at) if now > at + REPEATED_AFTER && !link.is_repeated => {
+                    link.is_repeated = true;
+                    self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
+                }
                 Some(at) if now > at + LATE_AFTER => link.is_near = false,
                 None if now >= link.heard_at + HEARTBEAT_INTERVAL
                     || probe_at.is_some_and(|at| now >= at) =>
                 {
-                    link.asked_at = Some(now);
+                    (link.asked_at, link.is_repeated) = (Some(now), false);
                     self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
                 }
                 _ => {}
