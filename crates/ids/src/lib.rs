@@ -28,6 +28,9 @@ pub use forecasts::Forecasts;
 pub use service::{Output, Service};
 pub use table::{Chunk, Cursor, Entry, RuleMistake, Settings, Table, UnknownRules};
 
+/// In one shard.
+pub const REPLICAS_MAX: usize = 7;
+
 /// For how long an ID is known at least: a minute, and a little for the reply to reach the client.
 pub const MEMORY: Duration = Duration::from_secs(61);
 

@@ -69,7 +69,7 @@ REFUSED = [
     {**say("a"), "max_tokens": 262_144 - 2},
 ]
 BAD_HEADERS = [
-    *({"x-request-id": bad} for bad in ("", "a b", "a/b", "é", "x" * 129)),
+    *({"x-request-id": bad} for bad in ("", "a b", "a*b", "é", "x" * 129)),
     {"idempotency-key": "a b"},
     *({"x-request-timeout-ms": bad} for bad in ("", "soon", "-1", "1.5")),
 ]
@@ -160,6 +160,7 @@ async def bodies(p):
         ({}, r"[\w.:-]{1,128}"),
         ({"idempotency-key": "k1"}, "k1"),
         ({"idempotency-key": "k2", "x-request-id": "k3"}, "k2"),
+        ({"x-request-id": "a+/b="}, r"a\+/b="),
     ):
         status, got, _ = await wire.fetch(p.a, "POST", CHAT, headers, body)
         p.v.check("requests", status == 200 and re.fullmatch(echo, got.get("x-request-id", "")), f"{headers}: {status} {got}")
@@ -328,7 +329,7 @@ async def cancels(p):
         await p.record.cancel(url, call.name, "t1")
         await p.record.cancel(url, call.id, spelt=call.name)
         p.v.check("cancels", (await task).ending == "cancelled", f"a cancel by the JSON's id: {call.ending}")
-    for bad in "a%20b", "x" * 129, "%ff", "a%2Fb":
+    for bad in "a%20b", "x" * 129, "%ff", "a%2Ab":
         await p.refused("cancels", f"cancel of {bad}", "invalid_request", b"", path=f"/v1/requests/{bad}/cancel")
 
 

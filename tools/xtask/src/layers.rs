@@ -40,7 +40,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "worker" => is_below_nodes || matches!(used, "policy" | "transfer"),
         // Of a model, they know only a tokenizer.
         "gateway" => (is_below_nodes && used != "model") || matches!(used, "ids" | "usage"),
-        "ids" => matches!(used, "cluster" | "protocol" | "runtime"),
+        "ids" => matches!(used, "cluster" | "protocol" | "runtime" | "transport"),
         "openai" => matches!(used, "gateway" | "parser" | "protocol" | "runtime" | "usage"),
         "usage" => used == "runtime",
         // It judges a fleet from outside, so it must not share the fleet's mistakes.

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_ids::replica::{REPLICAS_MAX, Settings};
+use baton_ids::REPLICAS_MAX;
+use baton_ids::replica::Settings;
 use baton_ids::shell::operator::{self, Init, Trusted};
 use baton_ids::shell::{self, Options};
 use baton_protocol::Role;

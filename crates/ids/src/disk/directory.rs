@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use memmap2::Mmap;
+use baton_transport::MappedFile;
 use rustix::fs::OFlags;
 use twox_hash::XxHash3_64;
 
@@ -68,13 +68,12 @@ impl Directory {
     }
 
     /// Maps a file, so that a large snapshot is not in memory twice.
-    #[allow(unsafe_code)]
-    fn map(&self, name: FileName) -> io::Result<Mmap> {
+    fn map(&self, name: FileName) -> io::Result<MappedFile> {
         let file = open_private(&self.path.join(name.to_string()))?;
         // A process that died may have written what it never synced.
         file.sync_all()?;
-        // SAFETY: The lock keeps other replicas out, and this one writes only after the map is gone.
-        unsafe { Mmap::map(&file) }
+        // The lock keeps other replicas out, and this one writes only after the map is gone.
+        MappedFile::new(&file)
     }
 
     /// If this fails, nobody knows what the disk has. The proof is then void, and the process must end.

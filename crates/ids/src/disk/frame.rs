@@ -15,7 +15,7 @@ const MAGIC: &[u8; 4] = b"bton";
 const HEADER_BYTES: usize = 32;
 
 #[derive(Clone, Copy)]
-pub(super) struct Frame<'a> {
+pub(crate) struct Frame<'a> {
     pub offset: u64,
     pub payload: &'a [u8],
     pub checksum: u64,
@@ -28,7 +28,7 @@ impl Frame<'_> {
 }
 
 /// Adds a frame, which will lie at that offset of that file, and returns its checksum.
-pub(super) fn push(
+pub(crate) fn push(
     bytes: &mut Vec<u8>,
     (file, offset): (FileName, u64),
     add_payload: impl FnOnce(&mut Vec<u8>),
@@ -40,7 +40,7 @@ pub(super) fn push(
 }
 
 /// Fills in a frame's header.
-pub(super) fn seal(frame: &mut [u8], (file, offset): (FileName, u64), format: u32) -> u64 {
+pub(crate) fn seal(frame: &mut [u8], (file, offset): (FileName, u64), format: u32) -> u64 {
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(MAGIC);
     header[4..8].copy_from_slice(&format.to_le_bytes());
@@ -56,7 +56,7 @@ fn checksum_of(header: &[u8], file: FileName, offset: u64) -> u64 {
 }
 
 /// The file's frames, up to the first that is not whole.
-pub(super) fn all(file: FileName, bytes: &[u8]) -> Result<Vec<Frame<'_>>, Refusal> {
+pub(crate) fn all(file: FileName, bytes: &[u8]) -> Result<Vec<Frame<'_>>, Refusal> {
     let mut frames = Vec::new();
     while let Some(frame) = at(file, bytes, frames.last().map_or(0, Frame::end))? {
         frames.push(frame);
@@ -65,12 +65,12 @@ pub(super) fn all(file: FileName, bytes: &[u8]) -> Result<Vec<Frame<'_>>, Refusa
 }
 
 /// Whether a whole frame lies anywhere after that offset. What is before it was then synced, and not torn.
-pub(super) fn is_any_after(file: FileName, bytes: &[u8], offset: u64) -> bool {
+pub(crate) fn is_any_after(file: FileName, bytes: &[u8], offset: u64) -> bool {
     let mut starts = memchr::memmem::find_iter(&bytes[offset as usize..], MAGIC);
     starts.any(|start| !matches!(at(file, bytes, offset + start as u64), Ok(None)))
 }
 
-pub(super) fn at(file: FileName, bytes: &[u8], offset: u64) -> Result<Option<Frame<'_>>, Refusal> {
+pub(crate) fn at(file: FileName, bytes: &[u8], offset: u64) -> Result<Option<Frame<'_>>, Refusal> {
     let Some((header, rest)) = bytes[offset as usize..].split_at_checked(HEADER_BYTES) else {
         return Ok(None);
     };

@@ -7,40 +7,38 @@
 //! ```
 //!
 //! The [`Store`] decides what goes in which file, and emits [`Write`]s. [`Stored`] reads the files
-//! back. Neither does I/O, so a real [`Directory`] and a test's [`MemoryDisk`] hold the same bytes.
+//! back. Neither does I/O, so a real [`Directory`] and a test's [in-memory disk](crate::replica::MemoryDisk) hold the same bytes.
 //!
 //! One frame is one write and one sync. So a crash can tear only the last, which nobody was told of.
 //! Other damage makes the disk count as empty. Damage that cannot be seen makes it an old disk, and
 //! [a replica that starts](crate::replica) is ready for that.
 
 mod directory;
-mod frame;
-mod memory;
+pub(crate) mod frame;
+mod refusal;
 mod state;
 mod store;
 mod stored;
-#[cfg(test)]
-mod tests;
 
 use std::fmt;
 
 pub use self::directory::Directory;
-pub use self::memory::{Full, MemoryDisk};
+pub use self::refusal::Refusal;
 pub use self::state::Trust;
-pub(crate) use self::state::{Life, Lives, Place, Position, Stage, State};
+pub(crate) use self::state::{Life, Lives, LogFrame, Place, Position, Stage, State};
 pub(crate) use self::store::Store;
 pub(crate) use self::stored::Contents;
-pub use self::stored::{Refusal, Stored};
+pub use self::stored::Stored;
 
 /// The version of the files' format. A release reads every earlier one, and refuses a later one.
 ///
 /// Raise it if an earlier release would misread what this one writes, and add a sample to `tests/disks`.
-const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileName {
-    number: u64,
-    kind: Kind,
+    pub(crate) number: u64,
+    pub(crate) kind: Kind,
 }
 
 /// Each kind of file has at most one write in flight, so the log never waits for a snapshot.
@@ -71,7 +69,7 @@ pub struct Written {
 /// It is kept in the machine's memory, before any acknowledgement, so it outlasts the process and not
 /// a reboot. A replica whose disk matches it has forgotten nothing, and need not ask its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Proof(u64);
+pub struct Proof(pub(crate) u64);
 
 impl Write {
     pub fn kind(&self) -> Kind {

@@ -8,10 +8,10 @@ use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
 use raft::prelude::Entry;
 
-use crate::replica::REPLICAS_MAX;
+use crate::REPLICAS_MAX;
 
 #[derive(Debug, Encode, Decode)]
-pub(super) struct LogFrame<'a> {
+pub(crate) struct LogFrame<'a> {
     #[n(0)]
     pub state: State,
     #[n(1)]
@@ -40,7 +40,7 @@ impl LogFrame<'_> {
 
 /// Where the disk begins. Files with lower numbers are of no more use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
-pub(super) struct Base {
+pub(crate) struct Base {
     #[n(0)]
     pub number: u64,
     /// None while the replica has no table.
@@ -49,7 +49,7 @@ pub(super) struct Base {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
-pub(super) struct Snapshot {
+pub(crate) struct Snapshot {
     #[n(0)]
     pub position: Position,
     #[n(1)]

@@ -6,7 +6,7 @@ use raft::prelude::Entry;
 
 use super::frame::{self, Frame};
 use super::state::{Base, LogFrame, Snapshot};
-use super::{FORMAT, FileName, Kind, Position, Proof, State, Store};
+use super::{FileName, Kind, Position, Proof, Refusal, State, Store};
 use crate::Table;
 
 /// What a replica finds on its disk when it starts.
@@ -26,28 +26,6 @@ pub(crate) struct Contents {
     pub position: Position,
     pub entries: VecDeque<Entry>,
     pub committed: u64,
-}
-
-/// Why a replica must not start. Its files are left as they are.
-#[derive(Debug, thiserror::Error)]
-pub enum Refusal {
-    #[error(
-        "its files have format {0}, and this release reads none after {FORMAT}: run the release \
-         that wrote them"
-    )]
-    LaterFormat(u32),
-    #[error("{0} is whole, but this release cannot read it ({1}): run the release that wrote it")]
-    Unreadable(FileName, minicbor::decode::Error),
-    #[error(
-        "it is the disk of {its}, and this replica has {mine}: give each replica its own disk, and \
-         the flags that its table was founded with"
-    )]
-    OtherPlace { its: String, mine: String },
-    #[error(
-        "its table was founded under another cluster secret, and would know none of its IDs under this \
-         one: give it that secret, or that salt. Or empty every replica's --data-dir, for a new table"
-    )]
-    OtherSalt,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -72,7 +50,7 @@ impl From<Refusal> for Fault {
 type Files<'a> = BTreeMap<FileName, &'a [u8]>;
 
 impl Stored {
-    pub(super) fn read(files: &Files<'_>, proof: Option<Proof>) -> Result<Self, Refusal> {
+    pub(crate) fn read(files: &Files<'_>, proof: Option<Proof>) -> Result<Self, Refusal> {
         match Self::read_whole(files, proof) {
             Ok(stored) => Ok(stored),
             Err(Fault::Damage(damage)) => Ok(Self::empty(files, Some(damage))),

@@ -13,8 +13,11 @@
 
 mod consensus;
 mod copy;
+#[cfg(test)]
+mod disk_tests;
 mod log;
 mod member;
+mod memory_disk;
 mod messages;
 mod pacing;
 mod peers;
@@ -41,19 +44,20 @@ use rand::rngs::SmallRng;
 use self::consensus::Consensus;
 use self::copy::Taking;
 use self::member::{Member, Surroundings};
+pub use self::memory_disk::{Full, MemoryDisk};
 pub use self::messages::PeerMessage;
 use self::messages::{Body, Hello, History};
 use self::peers::Peers;
 #[cfg(any(test, feature = "sabotage"))]
 pub use self::sabotage::Mistake;
-pub use self::settings::{REPLICAS_MAX, Settings};
+pub use self::settings::Settings;
 pub use self::survey::{Directive, Overview, Survey};
 use self::timeouts::TICK;
 pub use crate::disk::Trust;
 use crate::disk::{Contents, Kind, Lives, Position, Refusal, Stage, State, Store, Stored};
 use crate::disk::{Write, Written};
 use crate::table::RULES;
-use crate::{Output, Service, Table};
+use crate::{Output, REPLICAS_MAX, Service, Table};
 
 /// A hello leaves at the first tick after this, or sooner if it has news.
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);

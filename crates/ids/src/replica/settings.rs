@@ -6,9 +6,6 @@ use baton_protocol::table::Shard;
 
 use crate::disk::Place;
 
-/// In one shard.
-pub const REPLICAS_MAX: usize = 7;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub shard: Shard,

@@ -12,8 +12,8 @@ use baton_runtime::{Mutex, Secret};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::TIMEOUT;
 use super::links::{self, Dialler, LinkEvent, ReplicaLink};
-use super::operator::TIMEOUT;
 use crate::replica::{Directive, Survey, Trust};
 
 const POLL: Duration = Duration::from_millis(4);

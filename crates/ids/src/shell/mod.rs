@@ -25,6 +25,9 @@ use self::writers::Writers;
 use crate::disk::Directory;
 use crate::replica::{Action, Directive, PeerMessage, Replica, Settings};
 
+/// Time enough for replicas that have just been started to elect a leader.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
 /// A link to another replica is dialled again once its hellos have gone unanswered for so long.
 /// After a cut or a change of address, TCP would take seconds to notice.
 const SILENCE_MAX: Duration = Duration::from_secs(1);

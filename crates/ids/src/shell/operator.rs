@@ -12,11 +12,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::TIMEOUT;
 pub use super::founding::{Init, Trusted, init, trust};
 use super::links::Dialler;
 
-/// Time enough for replicas that have just been started to elect a leader.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
 /// The table, as a replica that has a leader knows it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_ids::disk::MemoryDisk;
+use baton_ids::replica::MemoryDisk;
 use baton_ids::replica::{Action, Replica, Settings};
 use baton_protocol::table::{Call, LeaseId, Reply, TableId};
 use baton_protocol::{CallerId, Forecast, Tenant};

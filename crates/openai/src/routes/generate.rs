@@ -15,7 +15,7 @@ use serde_json::json;
 use super::Api;
 use super::head::Generate;
 use super::listener::Listener;
-use super::prompt::Parsed;
+use super::parsed::Parsed;
 use super::response::{Response, json, typed};
 use crate::Model;
 use crate::answer::{Answer, EVENT_BYTES, LOGPROB_BYTES_PER_WRITE_MAX, Renderer, Shared};

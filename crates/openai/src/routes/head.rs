@@ -13,7 +13,7 @@ use http::request::Parts;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::prompt::Parsed;
+use super::parsed::Parsed;
 use crate::body::Buffer;
 use crate::dialect::{Dialect, Framing, Places};
 use crate::headers;

@@ -6,6 +6,7 @@ mod cancel;
 mod generate;
 mod head;
 mod listener;
+mod parsed;
 mod prompt;
 mod refusal;
 mod response;

@@ -13,26 +13,16 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Api;
 use super::head::Generate;
 use super::listener::Listener;
+use super::parsed::Parsed;
 use crate::body::{self, Buffer, RequestBody};
-use crate::dialect::{Ask, mended, seems_batch};
+use crate::dialect::{mended, seems_batch};
 use crate::encode::{PromptEncoder, Scope};
 use crate::limits::{Connection, Lease};
-use crate::vllm::{Plan, Vllm};
+use crate::vllm::Vllm;
 use crate::{Encoder, Model};
 
 /// A request that takes longer to arrive, parse or render opens its ID, so that it can be cancelled. Most never need to.
 const CANCELS_UNHEARD_MAX: Duration = Duration::from_millis(20);
-
-/// What is worked out from a body.
-#[derive(Clone)]
-pub(super) struct Parsed {
-    pub(super) model: Arc<Model>,
-    pub(super) ask: Ask,
-    pub(super) prompt: Prompt,
-    pub(super) digest: BodyDigest,
-    pub(super) plan: Option<Plan>,
-    pub(super) waited: Duration,
-}
 
 impl Api {
     pub(super) async fn read_in_time(
@@ -227,11 +217,5 @@ impl Api {
             self.parsers.run(head.sender(), head.wait_limit(), length, parse).await??;
         head.kept_body = kept;
         Ok(parsed)
-    }
-}
-
-impl Parsed {
-    fn new(model: Arc<Model>, ask: Ask, prompt: Prompt, digest: BodyDigest) -> Self {
-        Self { model, ask, prompt, digest, plan: None, waited: Duration::ZERO }
     }
 }

@@ -1,7 +1,7 @@
 //! Where each [`Mistake`] is planted. Only tests have this.
 
 use baton_gateway::Gateway;
-use baton_ids::disk::MemoryDisk;
+use baton_ids::replica::MemoryDisk;
 use baton_ids::replica::Replica;
 use baton_ids::testing;
 use baton_protocol::table::Reply;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_ids::disk::MemoryDisk;
+use baton_ids::replica::MemoryDisk;
 
 use super::World;
 use super::processes::{Place, Running};

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{Body, Conditions, Counts, Mistake, PeerMessage, World, ms};
-use crate::disk::MemoryDisk;
+use crate::replica::MemoryDisk;
 use crate::replica::Settings;
 
 /// How many milliseconds pass between faults of each kind, on average.

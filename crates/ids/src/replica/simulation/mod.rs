@@ -21,7 +21,8 @@ use rand::{Rng, SeedableRng};
 
 use self::judge::Judge;
 use super::{Action, Body, Mistake, PeerMessage, Replica, Settings};
-use crate::disk::{MemoryDisk, Stage};
+use crate::disk::Stage;
+use crate::replica::MemoryDisk;
 
 /// Times are in milliseconds.
 const RECOVERY_MAX: u64 = 13_000;

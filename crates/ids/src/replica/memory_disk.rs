@@ -8,11 +8,10 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::state::LogFrame;
-use super::{FileName, Kind, Proof, Refusal, Stored, Write, Written, frame};
 #[cfg(any(test, feature = "sabotage"))]
-use crate::replica::Mistake;
-use crate::replica::{Replica, Settings};
+use super::Mistake;
+use super::{Replica, Settings};
+use crate::disk::{FileName, Kind, LogFrame, Proof, Refusal, Stored, Write, Written, frame};
 
 /// A clone is an image of the disk, to [roll it back](Self::roll_back) to.
 #[derive(Clone)]

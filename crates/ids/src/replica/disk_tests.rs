@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use baton_protocol::table::TableId;
 
-use super::*;
-use crate::replica::{Action, Replica, Settings};
+use super::{Action, MemoryDisk, Replica, Settings};
+use crate::disk::*;
 
 /// Runs a lone replica for that many milliseconds, on a disk that takes no time.
 fn run(replica: &mut Replica, time: u64, mut write: impl FnMut(&mut Replica, Duration, Write)) {
