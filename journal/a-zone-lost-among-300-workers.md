@@ -20,4 +20,6 @@ The second run's load generator was up to 200 ms late, so it was probably short 
 The simulator ran that fleet at load 1.0, at bda13351, with `--warmup 20 --duration 60 --drain 3 --seed 6203` and default pages. 10,713 streams resumed and none failed, and the longest pause was 2.1 s.
 Requests were 99% good after 1 s, but long prompts were not within the 40 s. That took seven minutes of CPU, so it is no test.
 
+[Later runs](what-a-commit-costs.md#a-zone-lost-among-300-workers) had enough cores, and `--sampled`.
+
 **Still untested:** thousands of workers, agents' contexts, an engine that samples at this size, and an upgrade at this size.
