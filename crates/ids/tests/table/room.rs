@@ -199,3 +199,25 @@ fn every_replica_refuses_by_the_room_that_the_leaders_entry_names() {
         [(); 2].map(|()| fleet.table().status())
     );
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "Full")]
+    fn one_tenants_cancels_leave_room_for_anothers_first() {
+        let mut log = small();
+        let flood = (0..).map(|it| cancel(id(&it.to_string())));
+        _ = flood.take_while(|it| log.run(1, it.clone()) == Some(Done)).count();
+        log.check([(0, 1, cancel(Id::new(OTHER_TENANT, "a")), Done)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "Full")]
+    fn one_tenants_longest_answers_leave_room_for_anothers_request() {
+        let (mut log, long) = (small(), vec![7; 250_000]);
+        log.check([(0, 1, open(id("a"), BODY), opened(0))]);
+        log.check([(0, 1, first(id("a"), 0, &long).into(), WON)]);
+        log.check([(0, 2, open(Id::new(OTHER_TENANT, "a"), BODY), opened(0))]);
+    }
+}
