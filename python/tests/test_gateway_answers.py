@@ -11,6 +11,7 @@ import pytest
 from clients import Json, ask, at_once, chat, salted, user, varied
 from fleet import HTTP, MODEL, PATIENCE_S, Metrics, Vllm, running, wait_until
 from gateway import BATON, CITY, Judge, Stream, plainly
+from transformers import AutoTokenizer
 
 TOOL = {"type": "function", "function": {"name": "weather", "parameters": CITY, "strict": True}}
 
@@ -183,10 +184,16 @@ def test_what_cannot_be_honoured_gets_a_400(up: Up, fields: Json) -> None:
 
 
 def test_a_schema_that_vllm_fails_is_tried_twice_and_blames_no_worker(up: Up) -> None:
-    schema = {"type": "json_schema", "json_schema": {"name": "loop", "schema": {"$ref": "#"}}}
+    """The first is refused by its trial. The second passes that, and meets a limit in decode."""
+    client = up.client().with_options(max_retries=2)
+    loop = {"type": "json_schema", "json_schema": {"name": "loop", "schema": {"$ref": "#"}}}
+    with pytest.raises(openai.BadRequestError):
+        client.chat.completions.create(**plainly(chat("Hi", response_format=loop)))
+    [letter] = AutoTokenizer.from_pretrained(MODEL).encode(" a")
+    costly = {"type": "regex", "pattern": " a(.*[aeio].{12}){300}"}
+    fields = {"response_format": {"type": "structural_tag", "format": costly}, "max_tokens": 200}
     with pytest.raises(openai.InternalServerError, match="failed this request twice"):
-        client = up.client().with_options(max_retries=2)
-        client.chat.completions.create(**plainly(chat("Hi", response_format=schema)))
+        client.chat.completions.create(**plainly(chat("Hi", logit_bias={letter: 100}, **fields)))
     metrics = Metrics(HTTP.get(up.fleet["nodes"][0]["admin"] + "/metrics").text)
     assert metrics.sum("baton_transfers_stalled") == 0
 
