@@ -98,17 +98,47 @@ These are [the earlier runs' two loads](a-zone-lost-among-300-workers.md), with 
 
 All five promises held in all nine runs. The streams of the last row were checked as far as they had come.
 
+## The short runs again, at e87bebae
+
+Fixes to the table, its client and the gateway followed a2ae61bc. So the lone fleet and the lost zone ran again, on another machine of the same kind, whose idle disk synced in 0.23 to 0.30 ms.
+This time an old fleet also ran alone, in turn with the new one and with the same seeds, 842281 to 842283. Each run was 100% good, with no wrong token.
+
+| One fleet alone | Old | e87bebae, `--sampled` |
+|---|---|---|
+| The fleet's CPU, µs a token | 20.61; 22.07; 18.55 | 26.95; 24.02; 25.16 |
+| … the gateway | 14.80; 16.05; 13.50 | 17.03; 15.37; 15.46 |
+| … the three replicas | not kept | 5.79; 4.91; 5.48 |
+| TTFT at p50, ms | 63.7; 64.5; 63.5 | 69.1; 68.6; 77.3 |
+| … at p99 | 139; 157; 164 | 134; 162; 162 |
+| Gap at p99, ms | 34.3; 34.6; 33.0 | 37.6; 37.1; 50.9 |
+| … the longest | 39; 40; 40 | 47; 63; 105 |
+| Mean commit time, ms | | 5.89; 5.53; 5.73, with the slowest under 20 |
+
+**Here the new fleet took 31%, 9% and 36% more CPU.** The host was busier in its turns: the cores waited 25, 4 and 8 s over each of them and the zone's run after it, and 0.03 s in the old fleet's. That may be the cause, but it is not shown.
+In the third new run the median gap was 37 ms, not 31, and CPU moved from prefill to decode workers. A worker had probably changed its role.
+
+| A lost zone, with seeds 842291 to 842293 | e87bebae, `$LIGHT --sampled` | e87bebae, `$HEAVY --sampled` | Old, `$HEAVY` |
+|---|---|---|---|
+| Streams resumed | 197; 217; 183 | 437; 452; 435 | 421; 446; 426 |
+| Longest pause, s | 1.20; 1.36; 0.99 | 1.53; 1.70; 1.55 | 1.63; 1.82; 1.56 |
+| TTFT at p99, ms | 438; 346; 420 | 218; 279; 279 | 228; 243; 291 |
+| Slowest reply to a cancel, ms | 122; 29; 117 | 51; 116; 120 | 120; 114; 48 |
+| Still on pace when the drain ended | 10; 12; 11 | 39; 39; 33 | 41; 38; 38 |
+
+All nine were 100.00% good and kept the five promises. Nothing failed, was left silent, was wrong, got `busy` or got a second text.
+
 ## What it shows
 
-- **CPU:** a token costs about 2 µs more. That is 8 to 10% at load 1.0 over HTTP/1.1, and 15 to 20% at 240 requests a second over HTTP/2. The replicas take 2.7 to 3.7 µs more, and the gateway 0.2 to 1.2 less.
-- **Delay:** a token waits about 6 ms, which TTFT shows at load 1.0. An idle sync is a twentieth of that, and sharing the disk with three more fleets adds under 1 ms. The rest is probably the gateway's gathering of commands, but it was not traced.
-- **Gaps:** p99 is 4 to 7 ms longer when four fleets share the disk. One fleet alone showed no such rise, in shorter runs with no old fleet beside them.
+- **CPU:** a token costs about 2 µs more. That is 8 to 10% at load 1.0 over HTTP/1.1, and 15 to 20% at 240 requests a second over HTTP/2. The replicas take 2.7 to 3.7 µs more, and the gateway 0.2 to 1.2 less. Those fleets ran side by side. Short runs in turn at e87bebae gave 2 to 6.6 µs more, so a further rise since a2ae61bc is not ruled out.
+- **Delay:** a token waits about 6 ms, which TTFT shows at load 1.0. An idle sync is a twentieth of that, and sharing the disk with three more fleets adds under 1 ms. The rest is probably the gateway's wait for its next batch, which is up to 8 ms with 400 or more requests open, but it was not traced.
+- **Gaps:** p99 is 4 to 7 ms longer when four fleets share the disk. For one fleet alone it was about 3 ms longer in two runs, and 18 in the third.
 - **`--sampled`** costs no CPU that these runs can show. At 240 requests a second its TTFT at p99 was 25 to 75 ms longer on each seed, and one first token took 3.1 s. Neither was traced.
-- **A lost zone** lost none of the 1,875 sampled answers that were resumed, and paused them no longer than the old build paused its own. The earlier heavy run's `busy` and late cancels did not come back in either build, which supports the guess that it was short of CPU.
+- **A lost zone** lost none of the 3,796 sampled answers that were resumed, and paused them about as long as the old build paused its own. The earlier heavy run's `busy` and late cancels did not come back in either build, which supports the guess that it was short of CPU.
 
 ## Not measured
 
 - A slower disk, replicas on separate machines, or the commit time across zones. Whether this virtual disk's syncs outlive its host's power is unknown.
 - The highest rate that is 99% good. At 240 the median gap is 1 to 2 ms longer than it was, and nearer to the objective of 50, so that rate may be lower.
+- The runs of 300 s at any commit after a2ae61bc.
 - A release build, several shards, a real engine, and the bytes written to disk for a token.
 - A zone lost at load 1.0, which for that fleet is 4,800 requests a second. These loads are 2% and 5% of it.
