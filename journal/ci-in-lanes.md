@@ -51,3 +51,17 @@ With the wheels that is about 140, so the builds need four to five minutes even 
 
 The lists of `cargo test -- --list` and `pytest --collect-only` were compared. Of 2,003 Rust tests and 675 in Python, this change removes none, and adds three and one.
 `cargo xtask test` still runs the two doctests and the five sabotage tests. Every other command of the old script is a stage, with the same arguments.
+
+## The lanes, with the ID table on disk
+
+One run of each lane, side by side on 16, 12 and 4 cores. The machine's host stole 5 to 30% of its time, and four more vLLM files ran beside the first lane for its last nine minutes.
+
+| Lane | Time |
+|---|---|
+| Rust, with no sabotaged tests or upgrade | 19 minutes: chaos 3.6, end to end 5.9, and the simulator most of the rest |
+| The outside check, RDMA, Kubernetes and the known issues | 12 minutes |
+| vLLM, four files at once | Not finished after 19 minutes |
+
+**So the goal of 20 minutes is missed, and a whole run takes about 30.** Both long lanes wait more than they compute, and up to two thirds of the machine was idle. The simulator's tests need no quiet cores, so they could run during the wheels' builds. The vLLM lane needs more files at once than four cores for each allow.
+
+The outside check's tables are now in memory there. With them on the shared disk, 3 of 849 cancels got 503, and its control, which times no disk, explained only one. That run also shared its cores with a build, so the disk is only the likely cause.
