@@ -465,3 +465,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The oldest log filled the disks](the-oldest-log-filled-the-disks.md)
 - [Rules that no grammar held](rules-that-no-grammar-held.md)
 - [A heartbeat on a half-open link](a-heartbeat-on-a-half-open-link.md)
+- [A flood on two cores refuses bystanders](a-flood-on-two-cores-refuses-bystanders.md)
