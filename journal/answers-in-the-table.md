@@ -75,3 +75,18 @@ It then checks that a copy is equal, and that all room comes back.
 
 - A dead gateway's last tokens are billed only when its lease ends: at once if it restarts in place, and otherwise after ten minutes. What it delivered after its last append is never billed.
 - A known issue went with the rules of `0e5492c2`. Another, an ID that outlasted its minute after an outage, is now the rule.
+
+## Correlated events, on real processes
+
+Three zones, with 3 gateways, 5 replicas and 6 workers in network namespaces, an engine that samples, and 60 requests a second that each have an ID. These are single runs of a test build, five at once on 26 cores.
+The control was late in 19 to 48 seconds of each, so the times are unproven. In none was an answer lost, given a second text or billed twice, and no cancelled ID was served.
+
+| Event | First tries that failed | Until | With 14b02db1, in an earlier run |
+|---|---|---|---|
+| Every replica is killed, and is back after 1 s | 68 | 1 s | 3,804, until 62 s |
+| The same, with a gateway | 76 | 1 s | 3,815, and 148 answers lost |
+| Every process is killed | 117 | 2 s | 3,809, and 289 lost |
+| Every machine loses power for 10 s | 697 | 12 s | 4,255, and 319 lost |
+| The network stops for 10 s | 644 | 10 s | 710 |
+
+With three such fleets on four shared cores, the counts of lost answers were still zero, but refusals went on for up to 144 s.

@@ -16,4 +16,4 @@ That fleet alone took 9 s of CPU in 4 s, beside the attack's sender. Before the 
 
 **The cause** is not traced. Starved replicas are likely, since the manual says that 0.1 s of that looks like silence. These runs are too few to show whether it has become commoner. A request with no token is now refused whenever the table is out of reach, and not only while its own open waits, which would make it so.
 
-**It is open.** The test now has its lane to itself, as the other scenarios that need over one core do. Its limits, load and seed are unchanged.
+**It is open.** The test is unchanged, and so can fail CI. We gave it its lane to itself, and undid that: an independent check did not uphold it, since a failing fault test would lose its competing load while the cause is unknown. First pin the replicas to cores of their own, and see whether the refusals go.

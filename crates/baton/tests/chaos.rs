@@ -8,7 +8,7 @@ use std::sync::RwLock;
 const SMALL: [&str; 3] = ["--duration=4s", "--prefill=1", "--decode=2"];
 
 /// The scenarios whose fleets need more than one core at their peak.
-const HEAVY: [&str; 3] = ["bit-flips", "overload-10x", "unread-replays"];
+const HEAVY: [&str; 2] = ["bit-flips", "overload-10x"];
 
 /// Shared among the other fleets while they run, and held alone by a heavy one.
 static CORES: RwLock<()> = RwLock::new(());
