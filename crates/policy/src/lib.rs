@@ -4,6 +4,7 @@
 //! ```text
 //! prefill     which prompts there is time for, and which goes next
 //! decode      which streams there is room for, which gives way, and the logs that they leave
+//! lending     how much time a worker that is decoding has for prompts
 //! fairness    each tenant's share of any one resource, by weight
 //! directory   which workers have which long prompts
 //! gateways    who calls, and whether the worker is draining
@@ -17,6 +18,7 @@ pub mod decode;
 mod directory;
 mod fairness;
 mod gateways;
+pub mod lending;
 pub mod prefill;
 mod room;
 

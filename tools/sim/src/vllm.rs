@@ -86,6 +86,7 @@ impl Vllm {
 
     pub fn engine(&self) -> Engine {
         let one = self.pass_time.max(STEP);
+        let cost = Cost::through(one, 101, 2 * one);
         Engine {
             context_tokens: baton_protocol::CONTEXT_TOKENS_MAX as u32,
             tier: Default::default(),
@@ -95,7 +96,8 @@ impl Vllm {
             page_bytes: None,
             block_tokens: 16,
             streams_max: 256,
-            cost: Cost::through(one, 101, 2 * one),
+            pass_cost: cost,
+            step_cost: cost,
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, NodeId, Reply, Role, ServedModel};
+use baton_protocol::{Call, CallerId, ItlObjective, NodeId, Reply, ServedModel};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
 use serde::Deserialize;
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::client::{self, Description, Request};
 use super::frames::Frames;
 use super::jobs::Jobs;
-use super::{Action, Engine, Event, Job, Progress, Worker};
+use super::{Action, Engine, Event, Job, Progress, Stages, Worker};
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,13 +50,13 @@ pub struct WorkerShell {
 
 /// With no `itl_objective`, it picks one that this vLLM can meet.
 pub fn start(
-    role: Role,
+    stages: Stages,
     served: ServedModel,
     vllm: Server,
     itl_objective: Option<ItlObjective>,
     allow_faults: bool,
 ) -> io::Result<Driver<WorkerShell>> {
-    let worker = Worker::new(role, itl_objective).serving(served);
+    let worker = Worker::new(stages, itl_objective).serving(served);
     Driver::start(WorkerShell {
         worker,
         callers: Callers::default(),
@@ -75,11 +75,11 @@ pub fn start(
 
 /// Serves while vLLM is there, and waits for it while it is not. Returns if it was never set up for Baton.
 pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32)) -> io::Error {
-    let (vllm, role) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.role));
+    let (vllm, stages) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.stages));
     let mut has_served = false;
     loop {
         wait_for_health(&vllm, &driver).await;
-        let Some(met) = meet(&vllm, role).await else { continue };
+        let Some(met) = meet(&vllm, stages).await else { continue };
         let (engine, description) = match met {
             Ok(found) => found,
             Err(error) if !has_served && is_healthy(&vllm).await => return error,
@@ -143,10 +143,10 @@ async fn is_replaced(vllm: &Server, known: &Description) -> bool {
 }
 
 /// It takes as long as vLLM is healthy. One that is stopping may never answer, and waits for its callers to go.
-async fn meet(vllm: &Server, role: Role) -> Option<io::Result<(Engine, Description)>> {
+async fn meet(vllm: &Server, stages: Stages) -> Option<io::Result<(Engine, Description)>> {
     let ask = async {
         let description: Description = client::get(vllm, "/baton/engine").await?;
-        Ok((description.measure(vllm, role).await?, description))
+        Ok((description.measure(vllm, stages).await?, description))
     };
     let watch = async {
         sleep(POLL_INTERVAL).await;
@@ -405,8 +405,10 @@ mod tests {
 
     use super::*;
 
+    const PREFILL: Stages = Stages { role: baton_protocol::Role::Prefill, is_elastic: false };
+
     fn with_an_engine(vllm: Server) -> Driver<WorkerShell> {
-        let driver = start(Role::Prefill, ServedModel::default(), vllm, None, false).unwrap();
+        let driver = start(PREFILL, ServedModel::default(), vllm, None, false).unwrap();
         let engine = Engine {
             identity: Default::default(),
             layout: Arc::default(),
@@ -415,7 +417,8 @@ mod tests {
             page_bytes: None,
             block_tokens: 1,
             streams_max: 1,
-            cost: Default::default(),
+            pass_cost: Default::default(),
+            step_cost: Default::default(),
             tier: Default::default(),
         };
         driver.with(|shell, _| shell.worker.engine_found(engine));
@@ -482,7 +485,7 @@ mod tests {
             drop(listener);
             _ = copy(&mut call, &mut sink()).await;
         };
-        let both = async { tokio::join!(meet(&vllm, Role::Prefill), stop) };
+        let both = async { tokio::join!(meet(&vllm, PREFILL), stop) };
         let (met, ()) = timeout(3 * POLL_WAIT_MAX, both).await.expect("each waited for the other");
         assert!(met.is_none());
     }

@@ -30,13 +30,13 @@ fn worker(role: Role) -> Worker {
 }
 
 fn with_a_batch_of(streams_max: usize, role: Role) -> Worker {
-    let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
-    worker.engine_found(engine(streams_max, role));
+    let mut worker = Worker::new(Stages::fixed(role), Some(ItlObjective(ms(125))));
+    worker.engine_found(engine(streams_max));
     worker
 }
 
-fn engine(streams_max: usize, role: Role) -> Engine {
-    let each = if role == Role::Decode { ms(10) } else { ms(1) };
+fn engine(streams_max: usize) -> Engine {
+    let cost = |each: u64| Cost::through(ms(40 + each), 11, ms(40 + each * 11));
     Engine {
         identity: "model".into(),
         layout: "layout".into(),
@@ -45,7 +45,8 @@ fn engine(streams_max: usize, role: Role) -> Engine {
         page_bytes: None,
         block_tokens: 10,
         streams_max,
-        cost: Cost::through(ms(40) + each, 11, ms(40) + each * 11),
+        pass_cost: cost(1),
+        step_cost: cost(10),
         tier: Tier::default(),
     }
 }
@@ -175,8 +176,9 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
 #[test]
 fn a_token_costs_no_more_in_a_large_batch() {
     let time_of_a_token = |streams: u64| {
-        let mut worker = Worker::new(Role::Decode, Some(ItlObjective(Duration::from_secs(600))));
-        worker.engine_found(Engine { pool_tokens: 1 << 30, ..engine(4096, Role::Decode) });
+        let mut worker =
+            Worker::new(Stages::fixed(Role::Decode), Some(ItlObjective(Duration::from_secs(600))));
+        worker.engine_found(Engine { pool_tokens: 1 << 30, ..engine(4096) });
         for attempt in (1..=streams).map(AttemptId) {
             let Call::Reserve(usual) = reserve(0, 0) else { unreachable!() };
             assert!(is_admitted(&mut worker, Call::Reserve(Reserve { attempt, ..usual })));

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, Profile};
-use baton_protocol::{Role, ServedModel};
-use baton_vllm::worker::{Action, Cost, Engine, Worker};
+use baton_protocol::ServedModel;
+use baton_vllm::worker::{Action, Cost, Engine, Stages, Worker};
 use rand::Rng;
 
 use super::{Callers, Heard};
@@ -25,15 +25,13 @@ pub(crate) struct SamplerShell {
 
 impl SamplerShell {
     /// The worker is told that its engine is as fast as the fake model.
-    pub(crate) fn new(role: Role, served: ServedModel, profile: Profile, pages: u32) -> Self {
+    pub(crate) fn new(stages: Stages, served: ServedModel, profile: Profile, pages: u32) -> Self {
         let (mut worker, pool_tokens) =
-            (Worker::new(role, None).serving(served), u64::from(pages) * PAGE_TOKENS as u64);
+            (Worker::new(stages, None).serving(served), u64::from(pages) * PAGE_TOKENS as u64);
         let (vllm, step_time) = (Vllm::default(), profile.step(1, 0));
-        let cost = match role {
-            Role::Prefill => Cost::through(step_time, 8192, step_time + profile.chunk(8192, 0)),
-            _ => Cost::through(step_time, 256, profile.step(256, 0)),
-        };
-        worker.engine_found(Engine { cost, pool_tokens, ..vllm.engine() });
+        let pass_cost = Cost::through(step_time, 8192, step_time + profile.chunk(8192, 0));
+        let step_cost = Cost::through(step_time, 256, profile.step(256, 0));
+        worker.engine_found(Engine { pass_cost, step_cost, pool_tokens, ..vllm.engine() });
         Self { worker, vllm, step_time, callers: Callers::default(), stepped_at: Duration::ZERO }
     }
 

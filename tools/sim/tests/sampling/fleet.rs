@@ -14,7 +14,7 @@ use baton_protocol::{
 };
 use baton_sim::rig::id_of;
 use baton_sim::vllm::{STEP, Vllm, logprobs_of};
-use baton_vllm::worker::{Action, Worker};
+use baton_vllm::worker::{Action, Stages, Worker};
 
 /// A node's name, whose first letter is that of its role. A zone may follow an `@`, or a model a `+`.
 pub type Name = &'static str;
@@ -166,8 +166,8 @@ impl Fleet {
     pub fn start_worker(&mut self, name: Name, vllm: Vllm) {
         self.kill(name);
         let Member { role, model, .. } = member(name);
-        let mut worker =
-            Worker::new(role, None).serving(ServedModel { name: model, ..Default::default() });
+        let mut worker = Worker::new(Stages::fixed(role), None)
+            .serving(ServedModel { name: model, ..Default::default() });
         worker.tick(self.now);
         worker.engine_found(vllm.engine());
         self.workers.insert(name, (worker, vllm));

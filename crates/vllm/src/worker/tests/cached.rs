@@ -114,7 +114,7 @@ fn cancelled_prompts_leave_no_hint_and_push_others_out() {
 fn a_new_vllm_has_nothing_cached() {
     let mut bench = having_computed(4000);
     bench.worker.engine_lost(bench.now);
-    bench.worker.engine_found(engine(256, Role::Prefill));
+    bench.worker.engine_found(engine(256));
     assert!(!goes_whole(&mut bench, 0, SALT, 4000));
 }
 

@@ -84,7 +84,7 @@ fn nobody_stays_blamed_by_a_vllm_that_was_only_paused_for_long() {
         if !has_lived {
             worker.engine_is_another();
         }
-        worker.engine_found(engine(8, Role::Decode));
+        worker.engine_found(engine(8));
         let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
         assert_eq!(actions(&mut worker).iter().any(is_cleared), has_lived);
     }
@@ -96,7 +96,7 @@ fn a_request_that_was_in_two_long_pauses_in_a_row_stays_blamed() {
     for (attempt, is_pardoned) in [(1, true), (1, false), (1, false), (2, true)] {
         assert!(is_admitted(&mut worker, prompt(attempt, 0, 1000)));
         worker.engine_died(NOW);
-        worker.engine_found(engine(8, Role::Prefill));
+        worker.engine_found(engine(8));
         let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
         assert_eq!(actions(&mut worker).iter().any(is_cleared), is_pardoned);
     }

@@ -5,9 +5,9 @@ use baton_protocol::BLOCK_TOKENS;
 use super::*;
 
 fn with_a_tier(role: Role, tokens: u64) -> Worker {
-    let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
+    let mut worker = Worker::new(Stages::fixed(role), Some(ItlObjective(ms(125))));
     let tier = Tier { addresses: "a,b".into(), tokens };
-    worker.engine_found(Engine { tier, block_tokens: 32, ..engine(256, role) });
+    worker.engine_found(Engine { tier, block_tokens: 32, ..engine(256) });
     worker
 }
 

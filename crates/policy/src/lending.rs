@@ -7,31 +7,49 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_protocol::{ItlObjective, PASS_TIME_MIN};
+use baton_protocol::{Class, ItlObjective, PASS_TIME_MIN};
+
+use crate::prefill::{Forecast, Queue, Waiting};
 
 /// While streams that have lost their worker wait for passes, a round may be this many times as long.
 /// Streams here are slowed for a moment, so that those need not pause for seconds.
 const URGENT_ROUND_FACTOR: u32 = 2;
 
+/// Streams that join a lender shrink its passes. Once a prompt is this late for it, they wait instead.
+const OVERDUE_MAX: Duration = Duration::from_secs(1);
+
+/// Streams wait this long for a pass, if a prompt would otherwise be failed.
+pub const RESCUE_PASS_TIME: Duration = Duration::from_millis(250);
+
 /// What passes may have of each round.
 #[derive(Clone, Copy)]
-pub(crate) struct Loan {
+pub struct Loan {
     step_time: Duration,
     round_max: Duration,
 }
 
 impl Loan {
     /// A pass fits between two steps, and no token is late for it.
-    pub(crate) fn has_room(self) -> bool {
+    pub fn has_room(self) -> bool {
         self.step_time + PASS_TIME_MIN <= self.round_max
     }
 
-    pub(crate) fn round(self) -> Duration {
+    /// Turns the forecast for a machine with no streams into one for this lender.
+    pub fn slow(self, alone: Forecast, pass_overhead: Duration) -> Forecast {
+        Forecast {
+            starts_at: alone.starts_at + self.round(),
+            pace: alone.pace * self.stretch(pass_overhead),
+            is_lending: true,
+            ..alone
+        }
+    }
+
+    fn round(self) -> Duration {
         self.step_time + self.pass_time()
     }
 
     /// How many times as long a prompt takes as on a machine that has no streams.
-    pub(crate) fn stretch(self, pass_overhead: Duration) -> f64 {
+    fn stretch(self, pass_overhead: Duration) -> f64 {
         self.round().div_duration_f64(
             self.pass_time().saturating_sub(pass_overhead).max(PASS_TIME_MIN / 10),
         )
@@ -42,9 +60,33 @@ impl Loan {
     }
 }
 
+/// Whether the `first` prompt of the queue is so late that streams must wait for its passes.
+pub fn is_starved(now: Duration, first: &Waiting, queue: &Queue, pace: f64) -> bool {
+    let starved_at = match first.account.class {
+        Class::Interactive => first.due_at.saturating_add(OVERDUE_MAX),
+        // Its deadline is all but the limit on its first token.
+        Class::Batch => {
+            first.due_at.saturating_sub((2 * queue.timely_work()).mul_f64(pace) + OVERDUE_MAX / 2)
+        }
+    };
+    !first.is_deferred && now > starved_at
+}
+
+/// Whether an interactive prompt would be failed if passes had only half of the time. `prompts` are in
+/// the order in which they will run.
+pub fn needs_the_machine(now: Duration, prompts: impl Iterator<Item = Waiting>, pace: f64) -> bool {
+    let mut work = Duration::ZERO;
+    let is_pressed = |it: Waiting| {
+        work += it.work;
+        let done_at = now + (2 * work).mul_f64(pace) + RESCUE_PASS_TIME;
+        it.fails_at.is_some_and(|fails_at| done_at > fails_at)
+    };
+    prompts.filter(|it| !it.account.is_batch()).any(is_pressed)
+}
+
 /// Divides the machine's time between steps and passes.
 #[derive(Default)]
-pub(crate) struct TimeSlices {
+pub struct TimeSlices {
     objective: ItlObjective,
     busy_until: Duration,
     step_ended_at: Duration,
@@ -55,18 +97,18 @@ pub(crate) struct TimeSlices {
     /// A pass has run since that step.
     has_lent: bool,
     /// The prompt of a stream that has lost its worker is waiting.
-    pub(crate) is_urgent: bool,
+    pub is_urgent: bool,
     /// By how much rounds with a pass have overrun, less what later ones have made up. A pass can take
     /// longer than was foreseen, as when it waits for a core.
     deficit: Duration,
 }
 
 impl TimeSlices {
-    pub(crate) fn new(objective: ItlObjective) -> Self {
+    pub fn new(objective: ItlObjective) -> Self {
         Self { objective, ..Self::default() }
     }
 
-    pub(crate) fn loan_beside(&self, step_time: Duration) -> Loan {
+    pub fn loan_beside(&self, step_time: Duration) -> Loan {
         let usual = self.objective.round_max();
         let round_max = match self.is_urgent {
             true => usual * URGENT_ROUND_FACTOR,
@@ -75,7 +117,7 @@ impl TimeSlices {
         Loan { step_time, round_max }
     }
 
-    pub(crate) fn step_ended(&mut self, at: Duration) {
+    pub fn step_ended(&mut self, at: Duration) {
         let (round, round_max) =
             (at.saturating_sub(self.step_ended_at), self.objective.round_max());
         self.gap = (7 * self.gap + round.min(round_max)) / 8;
@@ -89,33 +131,33 @@ impl TimeSlices {
     }
 
     /// Every pass and step is entered here. Returns its length.
-    pub(crate) fn occupy(&mut self, span: Range<Duration>) -> Duration {
+    pub fn occupy(&mut self, span: Range<Duration>) -> Duration {
         assert!(span.start >= self.busy_until, "a machine does one thing at a time");
         self.busy_until = span.end;
         span.end - span.start
     }
 
-    pub(crate) fn lent(&mut self) {
+    pub fn lent(&mut self) {
         self.has_lent = true;
     }
 
     /// How much of the round that ends with a step at that time has gone to a pass.
-    pub(crate) fn lent_before(&self, step_at: Duration) -> Duration {
+    pub fn lent_before(&self, step_at: Duration) -> Duration {
         step_at.saturating_sub(self.step_ended_at) * u32::from(self.has_lent)
     }
 
     /// The next pass need not wait for earlier ones to be made up for.
-    pub(crate) fn forgive_overruns(&mut self) {
+    pub fn forgive_overruns(&mut self) {
         self.deficit = Duration::ZERO;
     }
 
-    pub(crate) fn gap(&self) -> Duration {
+    pub fn gap(&self) -> Duration {
         self.gap
     }
 
     /// The machine is free. Returns how long a pass may take if one may run, and from when a step
     /// counts if none does. `step_time` is the next step's, if there are streams.
-    pub(crate) fn next(
+    pub fn next(
         &mut self,
         now: Duration,
         step_time: Option<Duration>,
