@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::{Finish, Logprob, TokenId, mix};
-use baton_vllm::worker::{Cost, Engine, Event, Job, Request, Worker};
+use baton_vllm::worker::{Cost, Engine, Event, Job, Order, Request, Worker};
 use serde_json::Value;
 
 /// The time of a step, as its worker is told.
@@ -102,7 +102,15 @@ impl Vllm {
     }
 
     /// `chance` decides the sample, unless the request's seed does.
-    pub fn start(&mut self, job: Job, request: &Request, chance: u64) {
+    pub fn obey(&mut self, order: Order, chance: impl FnOnce() -> u64) {
+        match order {
+            Order::Start(job, request) => self.start(job, &request, chance()),
+            Order::Advance(..) => unreachable!("it computes each prompt as one chunk"),
+            Order::Stop(job) => _ = self.jobs.remove(&job),
+        }
+    }
+
+    fn start(&mut self, job: Job, request: &Request, chance: u64) {
         let body: Value = serde_json::from_slice(&request.to_json(None).unwrap()).unwrap();
         let params = &body["sampling_params"];
         let seed = params["seed"].as_u64().filter(|_| self.is_repeatable);
@@ -122,10 +130,6 @@ impl Vllm {
 
     pub fn requests(&self) -> usize {
         self.jobs.len()
-    }
-
-    pub fn stop(&mut self, job: Job) {
-        self.jobs.remove(&job);
     }
 
     pub fn step(&mut self, now: Duration, worker: &mut Worker) {

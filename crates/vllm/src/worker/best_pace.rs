@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use baton_protocol::{BlockHash, TokenId};
 
-use super::client::Request;
 use super::cost::Cost;
-use super::{Event, Job, Outbox};
+use super::{Event, Job, Outbox, Request};
 
 /// After this long with no measurement, vLLM may be twice as quick as it has seemed.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
@@ -45,7 +44,7 @@ impl BestPace {
         if self.trial.is_none() && self.latest.is_none_or(|(at, _)| now >= at + TRIAL_INTERVAL) {
             // A new salt, so that none of it is cached.
             let salt = BlockHash(now.as_nanos().to_le_bytes());
-            let request = Request::Prefill { tokens: vec![TokenId(0); tokens], salt, holder: None };
+            let request = Request::prompt(vec![TokenId(0); tokens], salt);
             self.trial = Some(Trial { job: outbox.start(request), began_at: now, tokens });
         }
     }

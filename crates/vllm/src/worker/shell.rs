@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::client::{self, Description, Request};
+use super::client::{self, Description};
 use super::frames::Frames;
 use super::jobs::Jobs;
-use super::{Action, Engine, Event, Job, Progress, Stages, Worker};
+use super::{Action, Engine, Event, Job, Order, Progress, Request, Stages, Worker};
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -303,13 +303,14 @@ impl Shell for WorkerShell {
                 Action::Reply(caller, reply) => {
                     self.frames.push(now, (caller, reply), |to, it| self.callers.reply(to, it));
                 }
-                Action::Start(job, request) => {
+                Action::Order(Order::Start(job, request)) => {
                     // With no engine, it is one that no vLLM has.
                     let layout = self.worker.info.as_ref().map(|it| it.layout.clone());
                     let (layout, vllm) = (layout.unwrap_or_default(), self.vllm.clone());
                     self.jobs.start(job, run(job, request, layout, vllm, driver.clone()));
                 }
-                Action::Stop(job) => self.jobs.stop(job),
+                Action::Order(Order::Advance(..)) => unreachable!("each slice is a request"),
+                Action::Order(Order::Stop(job)) => self.jobs.stop(job),
             }
         }
         let wanted = mem::take(&mut self.wanted_samples);
@@ -331,10 +332,10 @@ impl Callee for WorkerShell {
 
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match &call {
-            Call::StageSample => self.wanted_samples.push((None, Request::sample(None))),
-            Call::PullSample { source, handle } => {
-                self.wanted_samples.push((Some(*source), Request::sample(Some(handle.clone()))))
-            }
+            Call::StageSample => self.wanted_samples.push((None, Request::sample())),
+            Call::PullSample { source, handle } => self
+                .wanted_samples
+                .push((Some(*source), Request::FetchSample { handle: handle.clone() })),
             _ => {}
         }
         self.worker.call(now, caller, call);

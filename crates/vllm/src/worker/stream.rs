@@ -7,8 +7,7 @@ use baton_protocol::{
     BlockHash, BodyDigest, Logprob, Logprobs, Owner, Reply, Run, Sampling, Step, TokenId,
 };
 
-use super::client::Request;
-use super::{Job, Outbox};
+use super::{Job, Outbox, Request};
 
 /// A stream keeps room for this many more tokens, unless its `max_tokens` comes first.
 const HEADROOM_TOKENS: u32 = 512;

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, Detach, NodeId, Prefill, Priority, RequestKey,
-    Reserve, Sampling, StreamId, Tenant,
+    AttemptId, BlockHash, BodyDigest, Destination, Detach, Finish, NodeId, Prefill, Priority,
+    RequestKey, Reserve, Sampling, StreamId, Tenant, TokenId,
 };
 
 use super::*;
@@ -111,7 +111,7 @@ fn is_admitted(worker: &mut Worker, call: Call) -> bool {
 fn tenant_of_the_next_prompt(worker: &mut Worker) -> u8 {
     worker.handle(ms(140), Job(1), Event::Staged { cached_tokens: 0, handle: "{}".into() });
     match actions(worker).pop() {
-        Some(Action::Start(_, Request::Prefill { salt, .. })) => salt.0[0],
+        Some(Action::Order(Order::Start(_, Request::Prefill { salt, .. }))) => salt.0[0],
         other => panic!("{other:?}"),
     }
 }

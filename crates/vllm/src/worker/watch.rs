@@ -3,8 +3,7 @@
 
 use std::time::Duration;
 
-use super::client::Request;
-use super::{Job, Outbox};
+use super::{Job, Outbox, Request};
 
 #[derive(Default)]
 pub(super) struct Watch {

@@ -57,10 +57,7 @@ impl SamplerShell {
         while let Some(action) = self.worker.poll_action() {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
-                Action::Start(job, request) => {
-                    self.vllm.start(job, &request, network.random.random())
-                }
-                Action::Stop(job) => self.vllm.stop(job),
+                Action::Order(order) => self.vllm.obey(order, || network.random.random()),
             }
         }
         Some(self.stepped_at + if self.vllm.requests() > 0 { self.step_time } else { IDLE_TICK })

@@ -431,11 +431,10 @@ impl Fleet {
                     Action::Reply(to, reply) => {
                         self.in_flight.push_back((to, Message::Reply(reply)))
                     }
-                    Action::Start(job, request) => {
+                    Action::Order(order) => vllm.obey(order, || {
                         self.serial += 1;
-                        vllm.start(job, &request, mix(self.serial));
-                    }
-                    Action::Stop(job) => vllm.stop(job),
+                        mix(self.serial)
+                    }),
                 }
             }
         }

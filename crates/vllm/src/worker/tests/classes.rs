@@ -67,7 +67,7 @@ fn an_interactive_prompt_waits_for_only_one_short_slice_of_a_batch_prompt() {
     let mut worker = worker(Role::Prefill);
     worker.call(NOW, GATEWAY, batch(long_prompt(1, 4000)));
     let slice = actions(&mut worker).into_iter().find_map(|it| match it {
-        Action::Start(_, Request::Prefill { tokens, .. }) => Some(tokens.len()),
+        Action::Order(Order::Start(_, Request::Prefill { tokens, .. })) => Some(tokens.len()),
         _ => None,
     });
     assert_eq!((slice, load(&worker).queue_time), (Some(80), Duration::ZERO));

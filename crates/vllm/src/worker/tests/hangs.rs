@@ -117,7 +117,7 @@ fn a_prompt_that_would_be_failed_is_refused_until_vllm_proves_quicker() {
         let mut is_admitted = false;
         while let Some(action) = worker.outbox.actions.pop_front() {
             is_admitted |= matches!(action, Action::Reply(_, Reply::Accepted { .. }));
-            if let Action::Start(job, Request::Prefill { tokens, .. }) = action {
+            if let Action::Order(Order::Start(job, Request::Prefill { tokens, .. })) = action {
                 now += ms(40 + tokens.len() as u64) / 4;
                 worker.handle(now, job, Event::Staged { cached_tokens: 0, handle: "{}".into() });
             }

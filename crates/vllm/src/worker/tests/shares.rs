@@ -119,7 +119,7 @@ fn a_stream_that_would_wait_for_blocks_is_refused_at_once() {
 fn place_of(worker: &mut Worker, attempt: u8) -> [Vec<u8>; 2] {
     worker.call(NOW, GATEWAY, pull(attempt, &[]));
     match actions(worker).pop() {
-        Some(Action::Start(_, Request::Decode { place: Some(place), .. })) => {
+        Some(Action::Order(Order::Start(_, Request::Decode { place: Some(place), .. }))) => {
             [place.pauses, place.yields_to].map(|keys| keys.iter().map(|it| it.0[0]).collect())
         }
         other => panic!("{other:?}"),
@@ -237,7 +237,7 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
     worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
     worker.tick(ms(100));
     let begun = actions(&mut worker).into_iter().filter_map(|it| match it {
-        Action::Start(_, Request::Decode { place, .. }) => Some(place?.key.0[0]),
+        Action::Order(Order::Start(_, Request::Decode { place, .. })) => Some(place?.key.0[0]),
         _ => None,
     });
     assert_eq!(Vec::from_iter(begun), [6]);
@@ -284,10 +284,10 @@ impl Bench {
         for action in actions(&mut self.worker) {
             match action {
                 Action::Reply(_, reply) => self.replies.push((self.now, reply)),
-                Action::Start(job, Request::Prefill { tokens, salt, .. }) => {
+                Action::Order(Order::Start(job, Request::Prefill { tokens, salt, .. })) => {
                     self.jobs.push_back((job, tokens.len(), salt.0[0]));
                 }
-                Action::Stop(job) => self.jobs.retain(|it| it.0 != job),
+                Action::Order(Order::Stop(job)) => self.jobs.retain(|it| it.0 != job),
                 other => panic!("{other:?}"),
             }
         }

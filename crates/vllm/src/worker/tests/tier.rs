@@ -58,7 +58,7 @@ fn a_prefill_with_a_tier_begins_its_first_slice_after_what_the_decode_holds() {
         let mut prefill = with_a_tier(Role::Prefill, 20_000 * u64::from(has_tier));
         prefill.call(NOW, GATEWAY, Call::Prefill(order));
         let slice = actions(&mut prefill).into_iter().find_map(|action| match action {
-            Action::Start(_, Request::Prefill { tokens, holder, .. }) => {
+            Action::Order(Order::Start(_, Request::Prefill { tokens, holder, .. })) => {
                 Some((tokens.len() == 2200, holder.map(|it| it.addresses)))
             }
             _ => None,

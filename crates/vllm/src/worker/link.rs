@@ -1,0 +1,118 @@
+//! The engine link: all that a worker and its engine say to each other.
+//!
+//! A worker gives [`Order`]s, and its engine gives [`Report`]s. Each arrives in the order in which it
+//! was sent. Reports of a job may still come after it was stopped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::{Account, BlockHash, Finish, Logprob, RequestKey, Sampling, TokenId};
+
+/// One request in an engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Job(pub(super) u64);
+
+#[derive(Clone, Debug)]
+pub enum Order {
+    Start(Job, Request),
+    /// Lets a prompt compute its next chunk, of about this many tokens. Cached tokens do not count.
+    Advance(Job, u32),
+    Stop(Job),
+}
+
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// All that has come of one step of the engine.
+    Step(Vec<(Job, Event)>),
+}
+
+/// `salt` is the name of the first block, which no other tenant or `cache_salt` has.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Computes a prompt and stages its pages.
+    Prefill {
+        tokens: Vec<TokenId>,
+        salt: BlockHash,
+        holder: Option<Holder>,
+        /// As in [`Order::Advance`]. With none, the whole prompt is one chunk.
+        first_chunk: Option<u32>,
+    },
+    Decode {
+        tokens: Vec<TokenId>,
+        salt: BlockHash,
+        max_tokens: u32,
+        sampling: Sampling,
+        /// How many of `tokens` are the answer so far. The sampler takes its state from them.
+        logged: usize,
+        /// Where its pages are, from [`Event::Staged`]. With none, the engine computes them.
+        handle: Option<Arc<str>>,
+        place: Option<Place>,
+    },
+    /// Fetches the page that [`Request::sample`] has staged, to prove a path. It waits for no room.
+    FetchSample { handle: Arc<str> },
+}
+
+/// Another worker, whose pool may have the start of a prompt.
+#[derive(Clone, Debug)]
+pub struct Holder {
+    /// Where each of its ranks' sidecars takes calls, with commas between.
+    pub addresses: Arc<str>,
+    pub wait: Duration,
+}
+
+/// What a stream is called, and the streams that it pauses for as long as it lasts. A pause is part of
+/// the start, so that no step comes between the two.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub key: RequestKey,
+    pub account: Account,
+    pub pauses: Vec<RequestKey>,
+    /// Those that were given its room before it began, and so pause it.
+    pub yields_to: Vec<RequestKey>,
+}
+
+/// What comes of a job.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A chunk has ended after that many of its prompt's tokens. The prompt waits for [`Order::Advance`].
+    Computed {
+        tokens: u32,
+        cached_tokens: u32,
+    },
+    /// A prompt's last chunk has ended, and its pages can be pulled.
+    Staged {
+        cached_tokens: u32,
+        handle: Arc<str>,
+    },
+    /// Those of the next event's tokens.
+    Logprobs(Vec<Logprob>),
+    Tokens(Vec<TokenId>, Option<Finish>),
+    Rejected(String),
+    Failed,
+}
+
+impl Request {
+    /// The least that moves a page, since decode computes a prompt's last token. It fills no block, so
+    /// no cache has it.
+    pub(super) const SAMPLE: ([TokenId; 2], BlockHash) = ([TokenId(0); 2], BlockHash([0; 16]));
+
+    /// A prompt that is computed all at once.
+    pub(super) fn prompt(tokens: Vec<TokenId>, salt: BlockHash) -> Self {
+        Self::Prefill { tokens, salt, holder: None, first_chunk: None }
+    }
+
+    /// A stream from a prompt of one token.
+    pub(super) fn stream(salt: BlockHash, max_tokens: u32, sampling: Sampling) -> Self {
+        let tokens = vec![TokenId(0)];
+        Self::Decode { tokens, salt, max_tokens, sampling, logged: 0, handle: None, place: None }
+    }
+
+    /// The least that an engine can be asked.
+    pub(super) fn probe() -> Self {
+        Self::stream(BlockHash([0; 16]), 1, Sampling::default())
+    }
+
+    pub fn sample() -> Self {
+        Self::prompt(Self::SAMPLE.0.into(), Self::SAMPLE.1)
+    }
+}
