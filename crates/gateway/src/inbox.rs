@@ -5,6 +5,7 @@
 //! in a row. So each round takes a few steps, and the sockets are served before the next.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{AttemptId, Failure, Step};
@@ -23,13 +24,15 @@ pub(crate) enum WorkerEvent {
     Step(Step),
     /// It queues too, or it would overtake the attempt's last tokens.
     Failed(AttemptId, Failure),
+    /// Likewise: its pages are of no use without the tokens that came before it.
+    HandedOff(AttemptId, Arc<str>),
 }
 
 impl WorkerEvent {
     fn work(&self) -> usize {
         match self {
             Self::Step(step) => step.runs.len().max(1) + step.tokens.len() / TOKENS_PER_WORK,
-            Self::Failed(..) => 1,
+            Self::Failed(..) | Self::HandedOff(..) => 1,
         }
     }
 }

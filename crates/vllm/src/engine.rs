@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use baton_pool::PageId;
-use baton_protocol::BlockHash;
+use baton_protocol::{BlockHash, Promise};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -37,12 +37,19 @@ pub enum Order {
     },
     /// The connector has filled them, and will not touch them again.
     Filled { id: Id },
+    /// Asks that name this promise wait for their pages, which should have left within that time, or
+    /// else go last. If it is said again, only the deadline changes.
+    Promise { promise: Promise, due_in_ms: Option<u32> },
+    /// Nothing more will be staged for that promise, whether or not it was kept.
+    End { promise: Promise },
     Fetch {
         id: Id,
         #[serde(deserialize_with = "from_hex")]
         names: Vec<BlockHash>,
         /// The other sidecar's `IP:PORT`. It comes from a client, so it is not trusted.
         source: String,
+        /// What the pages are to be staged under there, if they may not have been yet.
+        promise: Option<Promise>,
     },
     /// A fetch that takes as many of its first pages as it can from this pool.
     Complete {
@@ -50,6 +57,7 @@ pub enum Order {
         #[serde(deserialize_with = "from_hex")]
         names: Vec<BlockHash>,
         source: String,
+        promise: Option<Promise>,
     },
     /// Asks for as many of the first pages as this pool has, and then for as many more as `holder` has.
     Search {

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_pool::{Live, Pool};
-use baton_protocol::{AttemptId, BlockHash, Call, CallerId, Destination, Failure, Refusal, Reply};
+use baton_protocol::{
+    AttemptId, BlockHash, Call, CallerId, Destination, Failure, Promise, Refusal, Reply,
+};
 use baton_transfer::{Arrived, Cause, Expected, Incoming, Outbox, Owner, SLOTS};
 
 use crate::action::{Action, member_at};
@@ -76,7 +78,8 @@ struct Fetch {
 /// How many of a fetch's names are to be fetched.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Extent {
-    All,
+    /// The source waits for those that it lacks, while that promise lasts.
+    All(Option<Promise>),
     /// As many of the first as the source has. It is asked before any page is reserved.
     Unknown,
     Asked(AttemptId),
@@ -166,8 +169,11 @@ impl Fetches {
 
     /// The NIC has bound an attempt's ticket.
     pub(crate) fn granted(&mut self, attempt: AttemptId, destination: Destination) {
-        if let Some((_, Fetch { source, names, .. })) = self.open.get(&attempt) {
-            let call = Call::SendPages { attempt, blocks: names.clone(), destination };
+        if let Some((_, Fetch { source, names, extent: Extent::All(promise), .. })) =
+            self.open.get(&attempt)
+        {
+            let (blocks, promise) = (names.clone(), *promise);
+            let call = Call::SendPages { attempt, blocks, destination, promise };
             self.actions.push_back(Action::Call(*source, call));
         }
     }
@@ -195,7 +201,7 @@ impl Fetches {
                     self.waiting.iter_mut().find(|it| it.1.extent == Extent::Asked(attempt));
                 let Some((&id, fetch)) = asked else { return };
                 fetch.names.truncate(pages as usize);
-                fetch.extent = Extent::All;
+                fetch.extent = Extent::All(None);
                 if pages == 0 {
                     self.waiting.remove(&id);
                     self.answers.push_back(Answer::Pages { id, pages: Vec::new() });
@@ -235,7 +241,7 @@ impl Fetches {
             }
         }
         for fetch in self.waiting.values_mut() {
-            if fetch.source == peer && fetch.extent != Extent::All {
+            if fetch.source == peer && matches!(fetch.extent, Extent::Asked(_)) {
                 fetch.extent = Extent::Unknown;
             }
         }
@@ -300,7 +306,7 @@ impl Fetches {
                 let call = Call::CountPages { attempt, blocks };
                 self.actions.push_back(Action::Call(fetch.source, call));
             }
-            let is_due = is_due && fetch.extent == Extent::All;
+            let is_due = is_due && matches!(fetch.extent, Extent::All(_));
             // A long prompt is not overtaken by short ones for ever.
             may_open &= !is_due || fetch.names.len() <= pool.available();
             if !(is_due && may_open) {

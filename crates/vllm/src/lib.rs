@@ -8,16 +8,19 @@
 //!
 //! A page is one of vLLM's blocks across all layers, and is named by the prompt up to its end. Decode
 //! works the names out from its own prompt, so whatever a request says, it gets its own pages or none.
-//! The source holds nothing for anyone: a staged page is only cached, and once evicted it is gone.
+//! The source holds nothing for anyone who has not asked: a staged page is only cached, and once evicted
+//! it is gone. An ask that comes while its prompt is being computed gets each chunk's pages in turn.
 //!
 //! [`Sidecar`] has no I/O and no clock. [`shell`] puts it on sockets and threads. That is all that a stock
 //! router needs. Behind Baton's own gateway, each vLLM also has a [`worker`].
 
 mod action;
+mod asks;
 mod claims;
 pub mod engine;
 mod fetches;
 mod prefixes;
+mod promises;
 pub mod shell;
 mod sidecar;
 mod source;
@@ -25,4 +28,4 @@ pub mod worker;
 
 pub use action::Action;
 pub use claims::{Claim, Size};
-pub use sidecar::{Settings, Sidecar, sealed_bytes};
+pub use sidecar::{LinkLoad, Settings, Sidecar, sealed_bytes};

@@ -11,7 +11,7 @@ use std::mem;
 use std::time::Duration;
 
 use baton_pool::Live;
-use baton_protocol::BlockHash;
+use baton_protocol::{BlockHash, Promise};
 use baton_runtime::Metrics;
 use baton_transfer::{Action, Cache, Outbox, Purpose, SLOTS};
 use baton_transport::Memory;
@@ -39,7 +39,7 @@ pub(crate) enum Rest {
     /// It may have some of them.
     Hinted(Holder),
     /// The prefill at this address must have them all, or the load fails.
-    Staged(String),
+    Staged(String, Option<Promise>),
 }
 
 enum State {
@@ -58,7 +58,7 @@ impl Prefixes {
         outbox: &mut Outbox,
     ) {
         // A prompt's last page is always fetched from its prefill, so a broken path cannot go unseen.
-        let reusable = names.len().saturating_sub(matches!(rest, Rest::Staged(_)).into());
+        let reusable = names.len().saturating_sub(matches!(rest, Rest::Staged(..)).into());
         let pins = cache.pin_blocks(&names[..reusable]);
         let pages = pins.pages();
         let jobs = cache.check(Purpose::Reuse(id.0), pages, &names, pages.len() * SLOTS);
@@ -88,7 +88,9 @@ impl Prefixes {
         prefix.state = State::Held;
         let fetched = match answer {
             Answer::Pages { pages, .. } => pages,
-            Answer::Failed { .. } if matches!(prefix.rest, Rest::Staged(_)) => return Some(answer),
+            Answer::Failed { .. } if matches!(prefix.rest, Rest::Staged(..)) => {
+                return Some(answer);
+            }
             Answer::Failed { error, .. } => {
                 tracing::warn!("a prefix will be computed again: {error}");
                 Vec::new()
@@ -107,8 +109,8 @@ impl Prefixes {
                 State::Checking { names, jobs_left: 0 } => {
                     let (missing, mut until) = (names.split_off(pins.pages().len()), None);
                     match rest {
-                        Rest::Staged(source) => {
-                            fetches.begin(now, id, source, missing, Extent::All)
+                        Rest::Staged(source, promise) => {
+                            fetches.begin(now, id, source, missing, Extent::All(*promise))
                         }
                         Rest::Hinted(Holder { address, wait_ms }) if !missing.is_empty() => {
                             fetches.begin(now, id, address, missing, Extent::Unknown);

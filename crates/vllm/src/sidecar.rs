@@ -1,11 +1,12 @@
 //! A sidecar's inputs and outputs. It routes each order, call and event to the part that it concerns.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_pool::{Incarnation, Pool};
-use baton_protocol::{Call, CallerId, Reply, WorkerInfo};
+use baton_protocol::{Call, CallerId, Promise, Reply, WorkerInfo};
 use baton_runtime::Metrics;
 use baton_transfer::devices::Event;
 use baton_transfer::{
@@ -14,13 +15,15 @@ use baton_transfer::{
 };
 use baton_transport::Memory;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::action::Action;
+use crate::asks::{Ask, Asks};
 use crate::engine::{Answer, Id, Order};
 use crate::fetches::{ENGINE, Extent, Fetches, Outcome};
 use crate::prefixes::{Prefixes, Rest};
-use crate::source::{Ask, Source};
+use crate::source::Source;
 
 /// The size of a page that holds one of the engine's blocks, together with its seal.
 pub const fn sealed_bytes(block_bytes: usize) -> usize {
@@ -37,6 +40,15 @@ pub struct Settings {
     pub sabotage: Sabotage,
 }
 
+/// How busy a sidecar's link is with the pages that it sends.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkLoad {
+    pub page_time: Duration,
+    pub utilisation: f32,
+    /// Of the promises that have been asked for, and have not all left.
+    pub pages_left: BTreeMap<Promise, usize>,
+}
+
 /// Feed it events and the time, and then carry out each [`Sidecar::poll_action`].
 pub struct Sidecar<M> {
     layout: Arc<str>,
@@ -46,6 +58,7 @@ pub struct Sidecar<M> {
     incoming: Incoming,
     outgoing: Outgoing,
     source: Source,
+    asks: Asks,
     fetches: Fetches,
     prefixes: Prefixes,
     outbox: Outbox,
@@ -66,6 +79,7 @@ impl<M: Memory> Sidecar<M> {
             incoming: Incoming::new(nic_address.clone(), keys, sabotage),
             outgoing: Outgoing::new(sabotage),
             source: Source::new(sabotage),
+            asks: Asks::default(),
             fetches: Fetches::new(layout.clone()),
             prefixes: Prefixes::default(),
             outbox: Outbox::default(),
@@ -82,21 +96,22 @@ impl<M: Memory> Sidecar<M> {
                 self.fetches.actions.push_back(Action::Answer(Answer::Pages { id, pages }));
             }
             Order::Filled { id } => self.source.filled(id, &mut self.cache, &mut self.outbox),
-            Order::Fetch { id, names, source } => {
-                self.fetches.begin(now, id, &source, names, Extent::All)
+            Order::Promise { promise, due_in_ms } => {
+                let due_at =
+                    due_in_ms.map_or(Duration::MAX, |it| now + Duration::from_millis(it.into()));
+                self.asks.promise(promise, due_at, &mut self.outgoing, &mut self.outbox);
+            }
+            Order::End { promise } => self.asks.end_promise(promise),
+            Order::Fetch { id, names, source, promise } => {
+                self.fetches.begin(now, id, &source, names, Extent::All(promise))
             }
             Order::Search { id, names, holder } => {
                 let rest = holder.map_or(Rest::Computed, Rest::Hinted);
                 self.prefixes.begin(id, names, rest, &mut self.cache, &mut self.outbox);
             }
-            Order::Complete { id, names, source } => {
-                self.prefixes.begin(
-                    id,
-                    names,
-                    Rest::Staged(source),
-                    &mut self.cache,
-                    &mut self.outbox,
-                );
+            Order::Complete { id, names, source, promise } => {
+                let rest = Rest::Staged(source, promise);
+                self.prefixes.begin(id, names, rest, &mut self.cache, &mut self.outbox);
             }
             Order::Copying => self.copy_reports += 1,
             Order::Empty => self.cache.discard_all(),
@@ -119,9 +134,10 @@ impl<M: Memory> Sidecar<M> {
     pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match call {
             Call::Hello(_) => self.outbox.reply(caller, Reply::Welcome(self.info())),
-            Call::SendPages { attempt, blocks: names, destination } => {
+            Call::SendPages { attempt, blocks: names, destination, promise } => {
                 let owner = Owner { caller, attempt };
-                self.source.ask(Ask { owner, names, destination }, &mut self.outbox);
+                let ask = Ask { owner, names, destination, promise, advanced_at: now };
+                self.asks.add(ask, &mut self.outbox);
             }
             Call::CountPages { attempt, blocks: names } => {
                 let pages = self.source.count(&names, &self.cache);
@@ -165,7 +181,10 @@ impl<M: Memory> Sidecar<M> {
                     unreachable!("its pool is host memory, with no tier below")
                 }
             },
-            Event::Send(event) => _ = outgoing.handle_event(now, event, &mut cache.pool, outbox),
+            Event::Send(event) => {
+                self.asks.follow(&event, outgoing);
+                outgoing.handle_event(now, event, &mut cache.pool, outbox);
+            }
             Event::Nic(event) => incoming.handle_event(now, event, cache, outbox),
             Event::NicReplaced => incoming.nic_replaced(now, cache, outbox),
         }
@@ -178,7 +197,12 @@ impl<M: Memory> Sidecar<M> {
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        let times = [self.incoming.wake_at(), self.fetches.wake_at(), self.prefixes.wake_at()];
+        let times = [
+            self.incoming.wake_at(),
+            self.fetches.wake_at(),
+            self.prefixes.wake_at(),
+            self.asks.wake_at(),
+        ];
         times.into_iter().flatten().min()
     }
 
@@ -203,6 +227,15 @@ impl<M: Memory> Sidecar<M> {
         &self.cache.pool
     }
 
+    pub fn link(&self, now: Duration) -> LinkLoad {
+        let link = self.outgoing.link();
+        LinkLoad {
+            page_time: link.page_time(now),
+            utilisation: link.utilisation(now),
+            pages_left: self.asks.pages_left(),
+        }
+    }
+
     pub fn is_ready(&self) -> bool {
         !self.incoming.is_nic_being_replaced()
     }
@@ -215,6 +248,7 @@ impl<M: Memory> Sidecar<M> {
         self.prefixes.metrics(metrics);
         self.outbox.counters.metrics(metrics);
         metrics.counter("pages_staged", "Pages copied out of the engine and sealed", self.source.pages_staged);
+        metrics.counter("pages_sent_early", "Pages that began to leave before their prompt was computed", self.asks.pages_sent_early);
         metrics.counters("fetches", "outcome", "Prompts asked of another sidecar", Outcome::NAMES.into_iter().zip(self.fetches.outcomes));
     }
 
@@ -226,6 +260,7 @@ impl<M: Memory> Sidecar<M> {
             "nic": self.nic_address,
             "has_moved_pages": has_fetched || self.outgoing.has_sent(),
             "progress": {"copies": self.copy_reports, "fetches": self.fetches.slow_reports},
+            "link": self.link(now),
             "pages": Value::from_iter(self.cache.pages_by_state()),
             "tickets": self.incoming.status(now, self.pool()),
         })
@@ -247,8 +282,7 @@ impl<M: Memory> Sidecar<M> {
     }
 
     fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
-        self.source.cancel(&is_cancelled);
-        self.outgoing.cancel(&is_cancelled, &mut self.outbox);
+        self.asks.cancel(is_cancelled, &mut self.outgoing, &mut self.outbox);
     }
 
     fn settle(&mut self, now: Duration) {
@@ -256,7 +290,7 @@ impl<M: Memory> Sidecar<M> {
         while let Some(arrived) = incoming.poll_arrived() {
             self.fetches.arrived(now, arrived, &mut cache.pool);
         }
-        self.source.serve(now, cache, outgoing, outbox);
+        self.asks.serve(now, &self.source, cache, outgoing, outbox);
         self.prefixes.advance(now, &mut self.fetches);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         while let Some(answer) = self.prefixes.poll_answer(&mut self.fetches) {

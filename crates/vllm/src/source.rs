@@ -1,28 +1,22 @@
-//! Pages that the engine copies out, and that other sidecars ask for by name.
+//! Pages that the engine copies out, and that other sidecars can then ask for by name.
 //!
 //! ```text
 //! stage ─▶ the engine fills ── filled ──▶ jobs seal ── every job done ──▶ cached, until evicted
 //! ```
 
 use std::collections::BTreeMap;
-use std::mem;
-use std::time::Duration;
 
 use baton_pool::{Live, Page, PageId};
-use baton_protocol::{BlockHash, Destination, Refusal, Reply};
-use baton_transfer::{Action, Cache, Outbox, Outgoing, Owner, Sabotage};
+use baton_protocol::BlockHash;
+use baton_transfer::{Action, Cache, Outbox, Sabotage};
 use baton_transport::Memory;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::engine::Id;
 
-const ASKS_MAX: usize = 4096;
-
 pub(crate) struct Source {
     pub(crate) pages_staged: u64,
     stages: BTreeMap<Id, Stage>,
-    /// Prefill's answer to the router can overtake the seals, so an ask may have to wait for those.
-    asks: Vec<Ask>,
     /// Only under sabotage: the page that each name was ever given.
     remembered: Option<FxHashMap<BlockHash, PageId>>,
 }
@@ -37,16 +31,10 @@ struct Stage {
     jobs_left: Option<usize>,
 }
 
-pub(crate) struct Ask {
-    pub(crate) owner: Owner,
-    pub(crate) names: Vec<BlockHash>,
-    pub(crate) destination: Destination,
-}
-
 impl Source {
     pub(crate) fn new(sabotage: Sabotage) -> Self {
         let remembered = sabotage.ignores_generations().then(FxHashMap::default);
-        Self { pages_staged: 0, stages: BTreeMap::new(), asks: Vec::new(), remembered }
+        Self { pages_staged: 0, stages: BTreeMap::new(), remembered }
     }
 
     /// Returns the page to fill for each name, if any.
@@ -115,50 +103,14 @@ impl Source {
         self.publish(cache);
     }
 
-    pub(crate) fn ask(&mut self, ask: Ask, outbox: &mut Outbox) {
-        if ask.names.is_empty() || ask.names.len() != ask.destination.ticket.pages.len() {
-            refuse(ask.owner, Refusal::Gone, outbox);
-        } else if self.asks.len() >= ASKS_MAX {
-            refuse(ask.owner, Refusal::Busy, outbox);
-        } else {
-            self.asks.push(ask);
-        }
-    }
-
-    pub(crate) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
-        self.asks.retain(|ask| !is_cancelled(ask.owner));
-    }
-
-    /// Answers every ask that is not waiting for a stage.
-    pub(crate) fn serve(
-        &mut self,
-        now: Duration,
-        cache: &mut Cache<impl Memory>,
-        outgoing: &mut Outgoing,
-        outbox: &mut Outbox,
-    ) {
-        for ask in mem::take(&mut self.asks) {
-            let pins = self.pin(&ask.names, cache);
-            let missing = ask.names.get(pins.pages().len());
-            if missing.is_none() && !outgoing.is_full() {
-                let id = outgoing.open(now, ask.owner, ask.destination, outbox);
-                outgoing.send(now, id, pins, &mut cache.pool, outbox);
-                continue;
-            }
-            cache.pool.release(pins);
-            match missing {
-                Some(name) if self.stages.values().any(|stage| stage.names.contains(name)) => {
-                    self.asks.push(ask);
-                }
-                Some(_) => refuse(ask.owner, Refusal::Gone, outbox),
-                None => refuse(ask.owner, Refusal::Busy, outbox),
-            }
-        }
+    /// Prefill's answer to the router can overtake the seals, so an ask may have to wait for those.
+    pub(crate) fn is_staging(&self, name: &BlockHash) -> bool {
+        self.stages.values().any(|stage| stage.names.contains(name))
     }
 
     /// As many as are here, from the first on. A pin fails if its page's generation has changed, so
     /// the source needs no lease, however late it is asked.
-    fn pin(&self, names: &[BlockHash], cache: &mut Cache<impl Memory>) -> Live {
+    pub(crate) fn pin(&self, names: &[BlockHash], cache: &mut Cache<impl Memory>) -> Live {
         let Some(remembered) = &self.remembered else { return cache.pin_blocks(names) };
         let (pool, mut pins) = (&mut cache.pool, Live::default());
         let mut ids = names.iter().map_while(|name| remembered.get(name));
@@ -179,8 +131,4 @@ impl Source {
             cache.pool.release(found);
         }
     }
-}
-
-fn refuse(Owner { caller, attempt }: Owner, refusal: Refusal, outbox: &mut Outbox) {
-    outbox.reply(caller, Reply::Refused { attempt, refusal });
 }

@@ -101,4 +101,17 @@ pub struct Capabilities {
     /// If it is elastic, it takes a [`crate::Call::Prefill`] whose destination is itself.
     #[n(25)]
     pub sends_to_itself: Option<bool>,
+    /// It takes [`crate::Call::PullEarly`].
+    #[n(80)]
+    pub pulls_early: Option<bool>,
+    /// It takes [`crate::Call::HandOff`], and pulls for a [`crate::Reserve`] of no tokens.
+    #[n(81)]
+    pub hands_off: Option<bool>,
+}
+
+impl Capabilities {
+    /// Whether a running stream can leave it with its pages.
+    pub fn moves_streams(self) -> bool {
+        self.migrates || self.hands_off == Some(true)
+    }
 }

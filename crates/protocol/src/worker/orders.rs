@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_pool::{Incarnation, Key, Ticket};
 use baton_transport::verbs::Epoch;
 use minicbor::{Decode, Encode};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId, RequestKey, Sampling,
@@ -187,6 +187,13 @@ pub enum Urgency {
     #[n(2)]
     Waiting,
 }
+
+/// An engine's word to its sidecars that it is staging one sequence's pages.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Serialize, Deserialize,
+)]
+#[cbor(transparent)]
+pub struct Promise(pub u64);
 
 /// Takes a stream from whichever gateway has it, which gets no more of its tokens. Asks for its log,
 /// and for it to go on for the caller: at once if it is running, and otherwise if it is admitted again.

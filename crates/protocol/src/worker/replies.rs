@@ -78,6 +78,26 @@ pub enum Reply {
         #[cbor(n(2), with = "text")]
         handle: Arc<str>,
     },
+    /// Before [`Reply::Staged`]: the engine has begun the prompt, and its pages can be [pulled
+    /// early](crate::Call::PullEarly).
+    #[n(80)]
+    Staging {
+        #[n(0)]
+        attempt: AttemptId,
+        #[n(1)]
+        cached_tokens: u32,
+        #[cbor(n(2), with = "text")]
+        handle: Arc<str>,
+    },
+    /// To a [`crate::Call::HandOff`]. The stream's tokens that came before this go past the pages, so
+    /// they and any longer log can be [pulled](crate::Call::Pull) by `handle`.
+    #[n(81)]
+    HandedOff {
+        #[n(0)]
+        attempt: AttemptId,
+        #[cbor(n(1), with = "text")]
+        handle: Arc<str>,
+    },
     /// The attempt's own passes, transfer or checks are taking a while, and have advanced since
     /// the last word of it. Said about every 100 ms, so that slow is not taken for dead.
     #[n(8)]
