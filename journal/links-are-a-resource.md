@@ -15,7 +15,7 @@ There is one queue, and it is where admission can see it. Three layers each do o
 
 1. **The sender paces itself** ([`pacing.rs`](../crates/transport/src/send/pacing.rs)). The NIC acknowledges the bytes that it has read, as an RDMA NIC would. The sender keeps a
    measured rate times the base round trip, and 20 ms more, in flight. The rest waits in the pool, earliest deadline first, where a cancel still stops it.
-2. **The link is a second queue** ([`backlog.rs`](../crates/worker/src/prefill/backlog.rs)). It is the same `Queue` and the same `Admission` as for passes, with pages for work and the measured
+2. **The link is a second queue** ([`backlog.rs`](../crates/policy/src/prefill/backlog.rs)). It is the same `Queue` and the same `Admission` as for passes, with pages for work and the measured
    time of a page for the pace. So deadlines, tenants' shares, the preference for cache hits and the rule that an idle machine takes anything all came with no new code.
 3. **The gateway has a window for each worker** ([`window.rs`](../crates/gateway/src/router/window.rs)), for what no sender can measure: a receiver that is short of CPU, or a NIC that holds its
    writes. It has no limit until something goes wrong. It replaced the flag for suspects and the slow start after an ejection, which are both "one at a time, and then twice as many".

@@ -2,10 +2,12 @@
 //! takes prompts from the front of the [`Queue`] in chunks of its own size.
 
 mod admission;
+mod backlog;
 mod batch;
 mod headroom;
 mod leads;
 mod queue;
 
 pub use admission::{Admission, Applicant};
+pub use backlog::{Backlog, STANDSTILL_MAX, Shipment};
 pub use queue::{Forecast, Queue, Waiting};
