@@ -88,7 +88,15 @@ fn alone(append: Append, extras: Extras) -> Command {
 fn replace(slot: Slot, length: u32, request: u64) -> [Command; 4] {
     let name = StreamId(mix(request));
     let (class, origin, rendered_at, bill) = (Class::Interactive, None, None, None);
-    let beginning = Some(Beginning { name, cached_tokens: 1000, class, origin, rendered_at, bill });
+    let beginning = Some(Beginning {
+        name,
+        cached_tokens: 1000,
+        class,
+        origin,
+        rendered_at,
+        bill,
+        scores: None,
+    });
     let hint =
         Some(Hint { stream: name, decode: NodeId(name.0), address: "10.1.12.123:7300".into() });
     let ending = Extras { finish: Some(Finish::Stop), ..Extras::default() };

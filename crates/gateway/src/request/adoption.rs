@@ -112,7 +112,7 @@ impl Request {
         let name = self.details.chat.prompt.name_with(log.tokens.get(..inherited as usize)?);
         let rest = log.rest_of(inherited as usize, piece).filter(|_| name == parked.follows)?;
         let fits = self.answer.could_be(log.tokens.len() + rest.tokens.len(), rest.finish);
-        fits.then_some((inherited, rest))
+        (fits && self.has_scores()).then_some((inherited, rest))
     }
 
     /// The decode has no stream that can go on, or is silent.

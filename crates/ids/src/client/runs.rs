@@ -89,7 +89,9 @@ impl Run {
     /// Adds its next append, and returns the log's length after that.
     fn pack(&mut self, slot: Slot, appends: &mut Appends) -> u32 {
         let (all, first) = (self.tokens.len() / TOKEN_BYTES, self.sent);
-        let (end, logprob_bytes) = match self.logprobs.len() {
+        let scores = self.extras.as_ref().filter(|_| self.position == 0);
+        let scores = scores.map_or(0, |it| it.score_bytes());
+        let (end, logprob_bytes) = match self.logprobs.len() - scores {
             0 => (all.min(first + APPEND_BYTES_MAX / TOKEN_BYTES), 0),
             bytes => {
                 let each = bytes / all.max(1);
@@ -102,7 +104,7 @@ impl Run {
             self.extras = finish.map(|_| Box::new(Extras { finish, ..Extras::default() }));
         }
         let has_ending = extras.as_ref().is_some_and(|it| it.finish.is_some());
-        let logprobs = &self.logprobs[first * logprob_bytes..end * logprob_bytes];
+        let logprobs = &self.logprobs[first * logprob_bytes..scores + end * logprob_bytes];
         appends.push(&Append {
             slot,
             run: self.number,
@@ -114,6 +116,7 @@ impl Run {
             extras,
         });
         (self.position, self.sent) = (self.position + (end - first) as u32, end);
+        self.logprobs.drain(..scores);
         if end == all {
             self.clear_tokens();
         }

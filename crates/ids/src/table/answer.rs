@@ -1,5 +1,6 @@
 //! One ID's answer: its body, its log, and the run that writes it.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use baton_protocol::packed::Packed;
@@ -18,7 +19,7 @@ pub(super) struct Answer {
     pub(super) number: AnswerNumber,
     #[n(1)]
     pub(super) body: BodyDigest,
-    /// Each token, and then its log-probabilities. A snapshot has it apart, in pieces.
+    /// Its prompt's scores, and then each token with its log-probabilities. A snapshot has it apart, in pieces.
     #[cbor(skip)]
     pub(super) log: Vec<u8>,
     #[n(2)]
@@ -42,6 +43,8 @@ pub(super) struct Answer {
     /// More than one hold has had it, so no one gateway knows that nothing of it was delivered.
     #[n(10)]
     pub(super) is_shared: bool,
+    #[n(11)]
+    score_bytes: Option<NonZeroU32>,
 }
 
 /// One attempt, by one hold, to extend a log.
@@ -70,6 +73,7 @@ impl Answer {
             grew_at: now,
             delivered: 0,
             is_shared: false,
+            score_bytes: None,
         }
     }
 
@@ -86,12 +90,18 @@ impl Answer {
         TOKEN_BYTES + usize::from(self.logprobs_per_token) * LOGPROB_BYTES
     }
 
+    /// The log's scores, and its tokens.
+    fn parts(&self) -> (&[u8], &[u8]) {
+        let score_bytes = self.score_bytes.map_or(0, NonZeroU32::get);
+        self.log.split_at_checked(score_bytes as usize).unwrap_or_default()
+    }
+
     fn length(&self) -> u32 {
-        (self.log.len() / self.bytes_per_token()) as u32
+        (self.parts().1.len() / self.bytes_per_token()) as u32
     }
 
     pub(super) fn ends_at(&self, position: u32) -> bool {
-        position as usize * self.bytes_per_token() == self.log.len()
+        position as usize * self.bytes_per_token() == self.parts().1.len()
     }
 
     /// What its tenant is charged for, besides its record.
@@ -102,9 +112,9 @@ impl Answer {
 
     /// Whether an append at the log's end has whole tokens or an ending, and log-probabilities like the rest.
     pub(super) fn is_continued_by(&self, append: &Append) -> bool {
-        let (count, logprobs) = shape(append);
+        let Some((count, _, logprobs)) = shape(append) else { return false };
         let per_token = match self.log.is_empty() {
-            true => logprobs_per_token(append),
+            true => logprobs_per_token(count, logprobs),
             false => self.logprobs_per_token,
         };
         append.tokens.len() == count * TOKEN_BYTES
@@ -115,16 +125,20 @@ impl Answer {
 
     /// The size of the log after that append.
     pub(super) fn bytes_after(&self, append: &Append) -> u64 {
-        (self.log.len() + append.tokens.len() + shape(append).1.len()) as u64
+        (self.log.len() + append.tokens.len() + append.logprobs.map_or(0, <[u8]>::len)) as u64
     }
 
     /// Adds the tokens of an append that has won. It changes no charge.
     pub(super) fn extend(&mut self, now: Duration, run: Run, append: &Append) {
-        let (count, logprobs) = shape(append);
+        let (count, scores, logprobs) = shape(append).unwrap_or_default();
+        if !scores.is_empty() {
+            self.score_bytes = NonZeroU32::new(scores.len() as u32);
+            self.log.extend_from_slice(scores);
+        }
         if logprobs.is_empty() {
             self.log.extend_from_slice(append.tokens);
         } else {
-            self.logprobs_per_token = logprobs_per_token(append);
+            self.logprobs_per_token = logprobs_per_token(count, logprobs);
             let logprobs = logprobs.chunks(logprobs.len() / count);
             for (token, logprobs) in append.tokens.chunks(TOKEN_BYTES).zip(logprobs) {
                 self.log.extend_from_slice(token);
@@ -161,6 +175,7 @@ impl Answer {
     /// Drops all but what a usage line needs.
     pub(super) fn drop_log(&mut self) {
         (self.log, self.room, self.hint, self.writer) = (Vec::new(), 0, None, None);
+        self.score_bytes = None;
     }
 
     pub(super) fn unbilled(&self) -> Option<Unbilled> {
@@ -184,30 +199,33 @@ impl Answer {
 
     /// Returns packed tokens from that position on, and their log-probabilities.
     pub(super) fn read(&self, from: u32, bytes_max: usize) -> (Vec<u8>, Vec<u8>) {
-        let size = self.bytes_per_token();
-        let rest = self.log.get(from as usize * size..).unwrap_or_default();
+        let (size, (scores, log)) = (self.bytes_per_token(), self.parts());
+        let scores = if from == 0 { scores } else { &[] };
+        let rest = log.get(from as usize * size..).unwrap_or_default();
         let piece = &rest[..rest.len().min((bytes_max / size).max(1) * size)];
         if size == TOKEN_BYTES {
-            return (piece.to_vec(), Vec::new());
+            return (piece.to_vec(), scores.to_vec());
         }
         let (tokens, logprobs): (Vec<_>, Vec<_>) =
             piece.chunks(size).map(|it| it.split_at(TOKEN_BYTES)).unzip();
-        (tokens.concat(), logprobs.concat())
+        (tokens.concat(), [scores, &logprobs.concat()].concat())
     }
 }
 
 pub(super) fn tokens_of(answer: Option<&Answer>) -> impl ExactSizeIterator<Item = TokenId> {
     let (log, size) =
-        answer.map_or((&[][..], TOKEN_BYTES), |it| (&it.log[..], it.bytes_per_token()));
+        answer.map_or((&[][..], TOKEN_BYTES), |it| (it.parts().1, it.bytes_per_token()));
     log.chunks_exact(size).map(|it| TokenId::unpack([it[0], it[1], it[2], it[3]]))
 }
 
-/// How many tokens it has, and its packed log-probabilities.
-fn shape<'a>(append: &Append<'a>) -> (usize, &'a [u8]) {
-    (append.tokens.len() / TOKEN_BYTES, append.logprobs.unwrap_or_default())
+/// How many tokens it has, its prompt's scores, and its tokens' log-probabilities. `None` if it lacks scores that it names.
+fn shape<'a>(append: &Append<'a>) -> Option<(usize, &'a [u8], &'a [u8])> {
+    let first = append.extras.as_ref().filter(|_| append.position == 0);
+    let score_bytes = first.map_or(0, |it| it.score_bytes());
+    let (scores, logprobs) = append.logprobs.unwrap_or_default().split_at_checked(score_bytes)?;
+    Some((append.tokens.len() / TOKEN_BYTES, scores, logprobs))
 }
 
-fn logprobs_per_token(append: &Append) -> u8 {
-    let (count, logprobs) = shape(append);
+fn logprobs_per_token(count: usize, logprobs: &[u8]) -> u8 {
     logprobs.len().checked_div(count * LOGPROB_BYTES).unwrap_or(0) as u8
 }

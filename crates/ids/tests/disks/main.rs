@@ -76,6 +76,7 @@ fn close(slot: u32) -> Command {
 
 fn beginning() -> Beginning {
     Beginning {
+        scores: None,
         name: StreamId(4),
         cached_tokens: 5,
         class: Class::Batch,

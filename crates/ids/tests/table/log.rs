@@ -218,6 +218,7 @@ pub fn lost() -> Outcome {
 
 pub fn beginning(name: u64) -> Beginning {
     Beginning {
+        scores: None,
         name: StreamId(name),
         cached_tokens: 0,
         class: Class::Interactive,

@@ -1,10 +1,11 @@
 //! How a gateway's tokens get to the table, and back.
 
 use baton_ids::{Error, Event, RunId, Settings};
-use baton_protocol::table::{Call, Command, Proposal, Reply};
+use baton_protocol::table::{Beginning, Call, Command, Proposal, Reply};
 use baton_protocol::{Finish, Logprob, TokenId};
 
 use crate::fleet::{Fleet, State};
+use crate::log::beginning;
 use crate::{BODY, LEASE, OTHER_BODY, id, ms, seconds, with};
 
 fn committed(run: RunId, length: u32) -> Event {
@@ -26,7 +27,7 @@ impl Fleet {
         loop {
             let now = self.now;
             self.client(gateway).read(now, id("a").key, all.0.len() as u32);
-            let Some(Event::Read { tokens, logprobs, .. }) =
+            let Some(Event::Read { summary, from, tokens, logprobs, .. }) =
                 self.events_after(gateway, ms(0)).pop()
             else {
                 panic!("the read had no reply");
@@ -34,7 +35,9 @@ impl Fleet {
             if tokens.is_empty() {
                 return all;
             }
-            assert!(size_of_val(&tokens[..]) + size_of_val(&logprobs[..]) <= 64 << 10);
+            let scores = summary.beginning.and_then(|it| it.scores).filter(|_| from == 0);
+            let own = &logprobs[scores.unwrap_or(0) as usize..];
+            assert!(size_of_val(&tokens[..]) + size_of_val(own) <= 64 << 10);
             all.0.extend(tokens);
             all.1.extend(logprobs);
         }
@@ -148,6 +151,22 @@ fn the_longest_answer_is_written_and_read_in_pieces_with_its_logprobs() {
         let logprobs = Vec::from_iter((0..length * each).map(logprob));
         assert_eq!([0, 1].map(|it| fleet.open(it, a, BODY)), [Ok(0); 2]);
         let run = fleet.client(0).begin_run(a.key, 0, 0).unwrap();
+        fleet.client(0).append(run, &tokens, &logprobs, Some(Finish::Length), 0);
+        assert_eq!(fleet.events_after(0, ms(10)).pop(), Some(committed(run, length + 1)));
+        assert!(fleet.read_all(1) == (tokens, logprobs));
+    }
+}
+
+#[test]
+fn a_prompts_scores_are_committed_and_read_with_its_first_token() {
+    for (length, each) in [(1, 0), (9000, 0), (2000, 3)] {
+        let (mut fleet, a, scores) = (Fleet::new(3), id("a"), 1 << 17);
+        let tokens = Vec::from_iter((0..length).map(TokenId));
+        let logprob = |it| Logprob { token: TokenId(it), value: -(it as f32) };
+        let logprobs = Vec::from_iter((0..scores + length * each).map(logprob));
+        assert_eq!([0, 1].map(|it| fleet.open(it, a, BODY)), [Ok(0); 2]);
+        let run = fleet.client(0).begin_run(a.key, 0, 0).unwrap();
+        fleet.client(0).set_beginning(run, Beginning { scores: Some(scores), ..beginning(1) });
         fleet.client(0).append(run, &tokens, &logprobs, Some(Finish::Length), 0);
         assert_eq!(fleet.events_after(0, ms(10)).pop(), Some(committed(run, length + 1)));
         assert!(fleet.read_all(1) == (tokens, logprobs));

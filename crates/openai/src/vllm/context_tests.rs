@@ -26,7 +26,7 @@ async fn renderer(context: Arc<AtomicU64>, template: Arc<AtomicU64>) -> Server {
             let status = if is_known { 200 } else { 404 };
             let answer = if let Some(start) = request.find('{') {
                 let limit = request[start..].parse::<Value>().unwrap()["max_tokens"].as_u64();
-                json!({"token_ids": [0], "sampling_params": {"max_tokens": limit.min(Some(context - 1))}})
+                json!({"token_ids": [0], "sampling_params": {"max_tokens": limit.unwrap_or(context).min(context - 1)}})
             } else if request.contains("/baton/model") {
                 json!({"name": "m", "identity": "m", "tokens": [], "prefix": prefix,
                     "template": {"variables": []}, "parsers": {}, "context_tokens": context})
@@ -45,7 +45,12 @@ async fn a_limit_is_held_against_the_context_that_vllm_has_now() {
     let vllm =
         Arc::new(Vllm::meet(vec![renderer(context.clone(), Arc::default()).await]).await.unwrap());
     let model = Model::served_by("m", vllm.clone());
-    for (tokens, limit, served) in [(50, 70, None), (200, 150, Some(150)), (200, 200, None)] {
+    for (tokens, limit, served) in [
+        (50, Some(70), None),
+        (200, Some(150), Some(150)),
+        (200, Some(200), None),
+        (9000, None, Some(8999)),
+    ] {
         context.store(tokens, Ordering::Relaxed);
         let body = &json!({"prompt": "Hi", "max_tokens": limit}).to_string().into_bytes();
         let mut draft = vllm.draft(&model, COMPLETIONS, body).unwrap();

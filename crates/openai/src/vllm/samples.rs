@@ -4,13 +4,13 @@
 use std::ops::RangeInclusive;
 
 use baton_gateway::Error;
-use baton_protocol::{Sampling, TokenId};
+use baton_protocol::TokenId;
 use baton_runtime::FRAME_BYTES_MAX;
 
 use super::allowed::COMPLETIONS;
 use super::shape::{Found, find, is_same};
 use crate::dialect::options::{Count, parsed};
-use crate::dialect::{CHOICES_MAX, WantedLogprobs};
+use crate::dialect::{Ask, CHOICES_MAX, WantedLogprobs};
 
 /// As in OpenAI's API, and by default in vLLM.
 const TOP_LOGPROBS_MAX: u8 = 20;
@@ -39,20 +39,17 @@ impl Samples {
     }
 }
 
-/// Refuses a limit, which that field has set, under which an answer's log could grow too large to be resumed.
-pub(super) fn check_log(
-    field: &'static str,
-    max_tokens: u32,
-    sampling: &Sampling,
-) -> Result<(), Error> {
-    let tokens_max = LOG_BYTES_MAX / size_of::<TokenId>() / sampling.token_weight();
-    if max_tokens as usize > tokens_max {
+/// Returns a limit under which an answer's log can be resumed. A default gives way to that, and one that the
+/// client has named in that field is refused.
+pub(super) fn fit_log((field, is_named): (&'static str, bool), ask: &Ask) -> Result<u32, Error> {
+    let tokens_max = (LOG_BYTES_MAX / size_of::<TokenId>() / ask.sampling.token_weight()) as u32;
+    if is_named && ask.max_tokens > tokens_max {
         let why = format!(
             "`{field}` may be at most {tokens_max} with so many log-probabilities for each token. Lower one of them."
         );
         return Err(Error::invalid(Some(field), why));
     }
-    Ok(())
+    Ok(ask.max_tokens.min(tokens_max))
 }
 
 /// A field's value, which is the least of those allowed if it is absent.

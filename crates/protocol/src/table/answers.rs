@@ -6,7 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Decoder, Encode};
 
 use super::{Slot, StreamId};
-use crate::{Class, Finish, LocalTime, NodeId, Origin, RequestKey, text};
+use crate::{Class, Finish, LocalTime, Logprob, NodeId, Origin, RequestKey, text};
 
 /// Tells apart the answers of one shard. A later one has a greater number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -31,6 +31,9 @@ pub struct Beginning {
     /// What its usage line needs besides. Only gateways read it.
     #[cbor(n(5), with = "minicbor::bytes")]
     pub bill: Option<Vec<u8>>,
+    /// So many of its prompt's log-probabilities come before its first token's, in an [`Append`] and in a [`Piece`].
+    #[n(6)]
+    pub scores: Option<u32>,
 }
 
 /// The stream that last made an answer's tokens. It may have ended, or have gone another way.
@@ -109,6 +112,14 @@ pub struct Extras {
     /// The ending, which follows the tokens.
     #[n(2)]
     pub finish: Option<Finish>,
+}
+
+impl Extras {
+    /// The size of its [`Beginning::scores`], once packed.
+    pub fn score_bytes(&self) -> usize {
+        self.beginning.as_ref().and_then(|it| it.scores).unwrap_or(0) as usize
+            * size_of::<Logprob>()
+    }
 }
 
 /// Encoded [`Append`]s, one after another. They are copied as bytes until the table applies them.

@@ -105,6 +105,9 @@ pub struct Prefill {
     /// As in [`Sampling`]. It may share its pass with another choice of its request.
     #[n(15)]
     pub choice: Option<u8>,
+    /// Asks for [`crate::Reply::Scored`], with so many of the likeliest tokens at each place. No cache may serve such a prompt.
+    #[n(17)]
+    pub scores: Option<u8>,
     #[n(45)]
     pub class: Option<Class>,
     #[n(46)]

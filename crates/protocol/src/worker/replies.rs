@@ -98,6 +98,15 @@ pub enum Reply {
         #[cbor(n(1), with = "text")]
         handle: Arc<str>,
     },
+    /// The prompt's log-probabilities, before its [`Reply::Staged`]. Each token but the first has its own, with
+    /// its rank in place of its id, and then those of the likeliest.
+    #[n(31)]
+    Scored {
+        #[n(0)]
+        attempt: AttemptId,
+        #[n(1)]
+        scores: Logprobs,
+    },
     /// The attempt's own passes, transfer or checks are taking a while, and have advanced since
     /// the last word of it. Said about every 100 ms, so that slow is not taken for dead.
     #[n(8)]

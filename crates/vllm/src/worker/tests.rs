@@ -90,6 +90,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         omitted_tokens: None,
         limit: None,
         choice: None,
+        scores: None,
         destination: Destination::nowhere(),
     })
 }

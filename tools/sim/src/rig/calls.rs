@@ -52,6 +52,7 @@ pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
         class: None,
         weight: None,
         choice: None,
+        scores: None,
         prefers_hits: false,
         attempt: AttemptId(attempt),
         priority: Priority::New,

@@ -73,6 +73,7 @@ impl Lone {
     ) {
         let (name, class) = (StreamId(0), chat.terms.class);
         let beginning = Beginning {
+            scores: None,
             name,
             cached_tokens: 0,
             class,
