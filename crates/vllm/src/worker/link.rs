@@ -18,6 +18,8 @@ pub enum Order {
     /// Lets a prompt compute its next chunk, of about this many tokens. Cached tokens do not count.
     Advance(Job, u32),
     Stop(Job),
+    /// Stages a running stream's pages. It goes on, and [`Event::HandedOff`] follows.
+    HandOff(Job),
 }
 
 #[derive(Clone, Debug)]
@@ -71,9 +73,24 @@ pub struct Place {
     pub yields_to: Vec<RequestKey>,
 }
 
+/// An engine has staged the pages of a stream's first `tokens`. It chooses them, since a recurrent
+/// state cannot be wound back.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub tokens: u32,
+    pub handle: Arc<str>,
+}
+
 /// What comes of a job.
 #[derive(Clone, Debug)]
 pub enum Event {
+    /// A prompt's first chunk has begun, and its pages can be asked for.
+    Staging {
+        cached_tokens: u32,
+        handle: Arc<str>,
+    },
+    /// `None` if the stream cannot be cut now.
+    HandedOff(Option<Cut>),
     /// A chunk has ended after that many of its prompt's tokens. The prompt waits for [`Order::Advance`].
     Computed {
         tokens: u32,

@@ -311,6 +311,9 @@ impl Shell for WorkerShell {
                 }
                 Action::Order(Order::Advance(..)) => unreachable!("each slice is a request"),
                 Action::Order(Order::Stop(job)) => self.jobs.stop(job),
+                Action::Order(Order::HandOff(job)) => {
+                    self.worker.handle(now, job, Event::HandedOff(None))
+                }
             }
         }
         let wanted = mem::take(&mut self.wanted_samples);

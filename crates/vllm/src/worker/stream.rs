@@ -1,5 +1,6 @@
 //! One request on a decode's vLLM.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_policy::decode::Answer;
@@ -7,10 +8,19 @@ use baton_protocol::{
     BlockHash, BodyDigest, Logprob, Logprobs, Owner, Reply, Run, Sampling, Step, TokenId,
 };
 
+use super::hand_off::HandOff;
 use super::{Job, Outbox, Request};
 
 /// A stream keeps room for this many more tokens, unless its `max_tokens` comes first.
 const HEADROOM_TOKENS: u32 = 512;
+
+/// A sequence, and where its pages are.
+#[derive(Clone)]
+pub(super) struct Pull {
+    pub(super) prompt: Vec<TokenId>,
+    pub(super) log: Vec<TokenId>,
+    pub(super) handle: Arc<str>,
+}
 
 pub(super) struct Stream {
     pub(super) answer: Answer,
@@ -30,6 +40,9 @@ pub(super) struct Stream {
     pub(super) pauses: Vec<Owner>,
     /// It has stood still since its last token, so the wait for its next is no step's time.
     pub(super) was_paused: bool,
+    /// From an early pull until its pages are all staged, or it has a token.
+    pub(super) early: Option<Pull>,
+    pub(super) hand_off: HandOff,
     /// From its pull until vLLM is given it.
     pub(super) request: Option<Request>,
     pub(super) job: Option<Job>,
@@ -54,6 +67,16 @@ impl Stream {
     pub(super) fn likely_tokens(&self) -> u32 {
         let likely = self.usual_tokens.max(self.made() + HEADROOM_TOKENS);
         self.start.saturating_add(likely.min(self.answer.max_tokens))
+    }
+
+    /// It only brings the pages of a stream that is still stepping elsewhere.
+    pub(super) fn is_pre_copy(&self) -> bool {
+        self.answer.max_tokens == 0
+    }
+
+    pub(super) fn awaits_pull(&self, owner: Owner) -> bool {
+        let is_pulled = self.job.is_some() || self.request.is_some() || self.early.is_some();
+        self.owner() == Some(owner) && !is_pulled
     }
 
     /// None for an orphan.
