@@ -92,14 +92,16 @@ class Fleet:
     table: Table
 
 
-def fleet_of(engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()) -> Fleet:
-    """With `count` gateways. Nothing is started."""
+def fleet_of(
+    engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = (), roles: str = "fixed"
+) -> Fleet:
+    """With `count` gateways. Nothing is started. Most tests must know which vLLM does what."""
     logs = engines[0].log_file.parent
     prefills = sum(vllm.role == "kv_producer" for vllm in engines)
     names = [f"prefill-{index}" for index in range(prefills)]
     names += [f"decode-{index}" for index in range(len(engines) - prefills)]
     workers = [
-        Node(name, logs, "--vllm", vllm.url, cores=cores)
+        Node(name, logs, "--vllm", vllm.url, "--roles", roles, cores=cores)
         for name, vllm in zip(names, engines, strict=True)
     ]
     urls, members = ",".join(vllm.url for vllm in engines), logs / "members.json"

@@ -200,7 +200,7 @@ class Fleet:
         self.worker_flags = ["--pages", pages, "--page-bytes", page_bytes, "--profile", profile, "--itl-objective", itl, "--faults", *worker_flags, *["--sampled"] * sampled]
         self.engine = ["--vllm", f"http://127.0.0.1:{sampler.PORT}"] * stand_in
         if stand_in:
-            self.worker_flags, worker_flags = [*self.engine, "--itl-objective", "100ms"], ()
+            self.worker_flags, worker_flags = [*self.engine, "--itl-objective", "100ms", "--roles", "fixed"], ()
         self.context = ["--max-model-len", context] * bool(context)
         self.worker_flags += self.context + ["--host-pages", host_pages] * bool(host_pages)
         self.threads, self.cores = threads, cores

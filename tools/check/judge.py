@@ -194,8 +194,8 @@ class Judge:
         return [life for name in names or self.gateways for life in self.lives[name] if start - 0.05 <= life.end <= end]
 
     def have_both_stages(self, workers: Iterable[str]) -> bool:
-        """One elastic worker does both. Those of a real engine keep their roles."""
-        return len({self.fleet.nodes[name] for name in workers}) >= (1 if "elastic" in self.fleet.flags and not self.fleet.stand_in else 2)
+        """One elastic worker does both."""
+        return len({self.fleet.nodes[name] for name in workers}) >= (1 if "elastic" in self.fleet.flags else 2)
 
     def is_of_the_list(self, f):
         return f.kind == "etcd" or f.nodes == ["etcd"]

@@ -49,13 +49,13 @@ impl Loan {
     }
 
     /// How many times as long a prompt takes as on a machine that has no streams.
-    fn stretch(self, pass_overhead: Duration) -> f64 {
+    pub fn stretch(self, pass_overhead: Duration) -> f64 {
         self.round().div_duration_f64(
             self.pass_time().saturating_sub(pass_overhead).max(PASS_TIME_MIN / 10),
         )
     }
 
-    fn pass_time(self) -> Duration {
+    pub fn pass_time(self) -> Duration {
         self.round_max.saturating_sub(self.step_time).max(PASS_TIME_MIN)
     }
 }

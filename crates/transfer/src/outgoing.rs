@@ -25,7 +25,7 @@ const SENT_REMEMBERED: usize = 256;
 
 pub struct Outgoing {
     departures: BTreeMap<TransferId, Departure>,
-    sent: VecDeque<(TransferId, Owner)>,
+    sent: VecDeque<(TransferId, Owner, Arc<str>)>,
     opened: u64,
     link: Link,
     sabotage: Sabotage,
@@ -67,9 +67,9 @@ impl Outgoing {
         self.len() >= TRANSFERS_MAX
     }
 
-    /// Some NIC has been sent all the pages of a ticket.
-    pub fn has_sent(&self) -> bool {
-        !self.sent.is_empty()
+    /// The NICs that have lately been sent all the pages of a ticket.
+    pub fn sent_to(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.sent.iter().map(|(.., nic)| nic)
     }
 
     pub fn link(&self) -> &Link {
@@ -195,14 +195,14 @@ impl Outgoing {
                     let late_by = now.saturating_sub(departure.fed_at.max(departure.due_at));
                     outbox.reply(owner.caller, Reply::Sent { attempt: owner.attempt, late_by });
                     self.sent.truncate(SENT_REMEMBERED - 1);
-                    self.sent.push_front((id, owner));
+                    self.sent.push_front((id, owner, departure.nic));
                     return None;
                 }
                 outbox.fail(owner, Failure::TransferBroken);
                 Some(owner)
             }
             Event::Lost(id) => {
-                let &(_, owner) = self.sent.iter().find(|(sent, _)| *sent == id)?;
+                let &(_, owner, _) = self.sent.iter().find(|(sent, ..)| *sent == id)?;
                 outbox.fail(owner, Failure::TransferBroken);
                 None
             }

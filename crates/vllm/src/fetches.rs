@@ -49,6 +49,11 @@ pub(crate) struct Fetches {
     pub(crate) outcomes: [u64; Outcome::NAMES.len()],
     /// How often a slow fetch has got further.
     pub(crate) slow_reports: u64,
+    /// Pages have arrived from another sidecar, and from this one.
+    pub(crate) has_fetched: bool,
+    pub(crate) has_fetched_own: bool,
+    /// This sidecar's address, once it has fetched from itself.
+    own_address: Option<SocketAddr>,
     layout: Arc<str>,
     peers: BTreeMap<SocketAddr, Peer>,
     waiting: BTreeMap<Id, Fetch>,
@@ -119,6 +124,9 @@ impl Fetches {
             answers: VecDeque::new(),
             outcomes: Default::default(),
             slow_reports: 0,
+            has_fetched: false,
+            has_fetched_own: false,
+            own_address: None,
             layout,
             peers: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -176,6 +184,11 @@ impl Fetches {
             let call = Call::SendPages { attempt, blocks, destination, promise };
             self.actions.push_back(Action::Call(*source, call));
         }
+    }
+
+    /// That attempt's source has turned out to be this very sidecar.
+    pub(crate) fn asked_itself(&mut self, attempt: AttemptId) {
+        self.own_address = self.open.get(&attempt).map(|(_, it)| it.source).or(self.own_address);
     }
 
     /// More of an attempt's pages have arrived, or have been checked.
@@ -259,9 +272,11 @@ impl Fetches {
     ) {
         match pages {
             Ok(pins) => {
-                let Some((id, _)) = self.open.remove(&owner.attempt) else {
+                let Some((id, Fetch { source, .. })) = self.open.remove(&owner.attempt) else {
                     return pool.release(pins);
                 };
+                self.has_fetched |= self.own_address != Some(source);
+                self.has_fetched_own |= self.own_address == Some(source);
                 let pages = pins.pages().iter().map(|page| Some(page.id)).collect();
                 self.held.insert(id, pins);
                 self.outcomes[Outcome::Arrived as usize] += 1;

@@ -135,6 +135,9 @@ impl<M: Memory> Sidecar<M> {
         match call {
             Call::Hello(_) => self.outbox.reply(caller, Reply::Welcome(self.info())),
             Call::SendPages { attempt, blocks: names, destination, promise } => {
+                if destination.nic == self.nic_address {
+                    self.fetches.asked_itself(attempt);
+                }
                 let owner = Owner { caller, attempt };
                 let ask = Ask { owner, names, destination, promise, advanced_at: now };
                 self.asks.add(ask, &mut self.outbox);
@@ -253,12 +256,13 @@ impl<M: Memory> Sidecar<M> {
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {
-        let has_fetched = self.fetches.outcomes[Outcome::Arrived as usize] > 0;
+        let has_sent = self.outgoing.sent_to().any(|nic| *nic != self.nic_address);
         json!({
             "layout": self.layout,
             "page_bytes": self.page_bytes,
             "nic": self.nic_address,
-            "has_moved_pages": has_fetched || self.outgoing.has_sent(),
+            "has_moved_pages": self.fetches.has_fetched || has_sent,
+            "has_moved_own_pages": self.fetches.has_fetched_own,
             "progress": {"copies": self.copy_reports, "fetches": self.fetches.slow_reports},
             "link": self.link(now),
             "pages": Value::from_iter(self.cache.pages_by_state()),

@@ -106,6 +106,7 @@ impl Vllm {
         match order {
             Order::Start(job, request) => self.start(job, &request, chance()),
             Order::Advance(..) => unreachable!("it computes each prompt as one chunk"),
+            Order::Lend(_) => {}
             Order::Stop(job) => _ = self.jobs.remove(&job),
             Order::HandOff(_) => unreachable!("it has no second tier"),
         }

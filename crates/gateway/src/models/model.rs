@@ -155,6 +155,7 @@ impl Model {
     }
 
     /// A renderer holds requests to its own context. The model's is the longest that both stages have.
+    /// Those that only decodes name come last, since a body could hold up their streams.
     fn renderers(&self) -> BTreeMap<String, bool> {
         let contexts_of = |role| {
             let workers = self.welcomes.iter();
@@ -164,10 +165,11 @@ impl Model {
         };
         let longest = (&contexts_of(Role::Prefill) & &contexts_of(Role::Decode)).pop_last();
         let mut renderers = BTreeMap::new();
-        for (_, info) in self.welcomes.values() {
+        for (&node, (_, info)) in &self.welcomes {
+            let is_decode = self.router.role_in_service(node) == Some(Role::Decode);
             for address in info.served.iter().flat_map(|it| &it.renderers) {
                 *renderers.entry(address.clone()).or_default() |=
-                    Some(info.context_tokens()) == longest;
+                    Some(info.context_tokens()) == longest && !is_decode;
             }
         }
         renderers

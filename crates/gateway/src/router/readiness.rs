@@ -26,6 +26,8 @@ const OWN_DIAL_AFTER: Duration = Duration::from_secs(5);
 #[derive(Default)]
 struct Staff {
     workers: usize,
+    /// Those that pull pages, and have yet to move one to or from another.
+    unproved: usize,
     /// Of the best of those that can prefill: whether it has no path left to prove.
     best_prefill: Option<bool>,
     /// Of the best of those that can decode: whether it does so now, and whether it has been reached.
@@ -39,6 +41,7 @@ impl Staff {
 
     fn can_serve(&self) -> bool {
         self.has_both_stages()
+            && self.workers - self.unproved >= 2
             && self.best_prefill == Some(true)
             && self.best_decode.is_some_and(|(_, is_reached)| is_reached)
     }
@@ -126,9 +129,7 @@ impl Router {
         if is_unproved_source(link) {
             return self.links.tell(link.id, Call::StageSample);
         }
-        let is_alone = !link.node.has_reached_own_nic
-            && self.reviewed_at >= link.node.welcomed_at + OWN_DIAL_AFTER
-            && self.working_alone().is_some_and(|it| it.id == link.id);
+        let is_alone = self.must_reach_own_nic(link);
         let senders = Vec::from_iter(self.links.iter().filter(|it| {
             let is_like = it.node.group == link.node.group;
             let may_send = it.can_do(Role::Prefill) || info.capabilities.is_elastic;
@@ -145,13 +146,21 @@ impl Router {
         }
     }
 
+    fn must_reach_own_nic(&self, link: &Link<Worker>) -> bool {
+        !link.node.has_reached_own_nic
+            && self.reviewed_at >= link.node.welcomed_at + OWN_DIAL_AFTER
+            && self.working_alone().is_some_and(|it| it.id == link.id)
+    }
+
     /// By each worker with which it would prove something.
     pub(super) fn have_sample_pulled(&mut self, source: NodeId, handle: &Arc<str>) {
         let Some(link) = self.links.get(source) else { return };
         let takers = self.links.iter().filter(|it| {
             let is_like = it.node.group == link.node.group;
             let is_needed = is_unproved_source(link) || it.node.unreached_nic.is_some();
-            it.takes_work() && it.can_do(Role::Decode) && is_like && is_needed
+            let may_pull =
+                it.can_do(Role::Decode) && (it.id != link.id || self.must_reach_own_nic(it));
+            it.takes_work() && may_pull && is_like && is_needed
         });
         for taker in Vec::from_iter(takers.map(|it| it.id)) {
             self.links.tell(taker, Call::PullSample { source, handle: handle.clone() });
@@ -163,6 +172,7 @@ impl Router {
         for link in self.links.iter().filter(|link| link.takes_work()) {
             let staff = staffs.entry(link.node.group).or_default();
             staff.workers += 1;
+            staff.unproved += usize::from(is_unproved(link));
             if link.can_do(Role::Prefill) {
                 staff.best_prefill = staff.best_prefill.max(Some(!is_unproved_source(link)));
             }
@@ -179,7 +189,10 @@ fn can_reach_own_nic(link: &Link<Worker>) -> bool {
     link.node.unreached_nic.is_none() || link.node.has_reached_own_nic
 }
 
-fn is_unproved_source(Link { node, member, .. }: &Link<Worker>) -> bool {
-    let pulls = node.info.as_ref().is_some_and(|it| it.capabilities.pulls);
-    pulls && member.role == Role::Prefill && node.unreached_nic.is_some()
+fn is_unproved(Link { node, .. }: &Link<Worker>) -> bool {
+    node.info.as_ref().is_some_and(|it| it.capabilities.pulls) && node.unreached_nic.is_some()
+}
+
+fn is_unproved_source(link: &Link<Worker>) -> bool {
+    is_unproved(link) && link.stage() == Role::Prefill
 }

@@ -54,7 +54,8 @@ pub(super) fn welcome(pulls: bool) -> Reply {
         itl_objective: Default::default(),
         capabilities: Capabilities {
             pulls,
-            is_elastic: !pulls,
+            is_elastic: true,
+            sends_to_itself: Some(true),
             caches_answers: true,
             ..Default::default()
         },
@@ -203,4 +204,36 @@ fn when_every_worker_is_late_they_are_probed_a_few_at_a_time_and_each_in_its_tur
         probed.extend(probes);
     }
     assert_eq!(probed.len(), 101);
+}
+
+/// Has that worker stage a sample, if it was asked to. Returns those that are told to pull it.
+fn pullers_of_sample(router: &mut Router, source: LinkId) -> Vec<LinkId> {
+    router.have_nics_dialled();
+    let is_asked = |it: &Action| matches!(it, Action::Call(to, Call::StageSample) if *to == source);
+    if router.poll_actions().filter(is_asked).count() > 0 {
+        router.handle_reply(NOW, source, &Reply::SampleStaged("".into()));
+    }
+    let puller =
+        |it| if let Action::Call(to, Call::PullSample { .. }) = it { Some(to) } else { None };
+    router.poll_actions().filter_map(puller).collect()
+}
+
+#[test]
+fn an_elastic_worker_proves_its_path_with_another_and_with_itself_only_if_it_is_alone() {
+    let unreached = |by_itself| Reply::NicUnreached("nic".into(), by_itself);
+    let mut pair = idle_fleet_of(1, true);
+    let [prefill, decode] =
+        [Role::Prefill, Role::Decode].map(|it| pair.with_role(it).next().unwrap().id);
+    pair.handle_reply(NOW, prefill, &unreached(None));
+    pair.reviewed_at = Duration::from_secs(6);
+    assert_eq!((pair.is_ready(), pullers_of_sample(&mut pair, prefill)), (false, vec![decode]));
+
+    let mut alone = idle_fleet_of(0, true);
+    let only = alone.with_role(Role::Prefill).next().unwrap().id;
+    alone.handle_reply(NOW, only, &unreached(None));
+    assert_eq!(pullers_of_sample(&mut alone, only), []);
+    alone.reviewed_at = Duration::from_secs(6);
+    assert_eq!((alone.is_ready(), pullers_of_sample(&mut alone, only)), (false, vec![only]));
+    alone.handle_reply(NOW, only, &unreached(Some(true)));
+    assert_eq!((alone.is_ready(), pullers_of_sample(&mut alone, only)), (true, vec![]));
 }

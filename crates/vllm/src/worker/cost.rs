@@ -16,11 +16,13 @@ pub struct Cost {
     /// Decaying sums, in seconds.
     spent: f64,
     expected: f64,
+    /// How many times as long it takes for sharing the engine with streams.
+    pub(super) stretch: f64,
 }
 
 impl Default for Cost {
     fn default() -> Self {
-        Self { base: Duration::ZERO, each: Duration::ZERO, spent: 1.0, expected: 1.0 }
+        Self { base: Duration::ZERO, each: Duration::ZERO, spent: 1.0, expected: 1.0, stretch: 1.0 }
     }
 }
 
@@ -42,7 +44,12 @@ impl Cost {
 
     /// Wall time for each unit of work.
     pub(super) fn pace(&self) -> f64 {
-        self.spent / self.expected
+        self.spent / self.expected * self.stretch
+    }
+
+    /// With the engine to itself.
+    pub(super) fn alone(self) -> Self {
+        Self { stretch: 1.0, ..self }
     }
 
     pub(super) fn of(&self, count: usize) -> Duration {

@@ -17,6 +17,8 @@ pub enum Order {
     Start(Job, Request),
     /// Lets a prompt compute its next chunk, of about this many tokens. Cached tokens do not count.
     Advance(Job, u32),
+    /// From now on, a step computes at most this many tokens of each prompt, however long its chunk.
+    Lend(Option<u32>),
     Stop(Job),
     /// Stages a running stream's pages. It goes on, and [`Event::HandedOff`] follows.
     HandOff(Job),

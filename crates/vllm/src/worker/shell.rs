@@ -196,6 +196,9 @@ async fn look_at(
     let nic_pid = |status: &Value| status["nic_pid"].as_u64().map(|pid| pid as u32);
     let (before, after) =
         (driver.inspect(|shell| nic_pid(&shell.sidecar_status)), nic_pid(&status));
+    if status["has_moved_own_pages"] == true {
+        driver.with(|shell, _| shell.callers.reach_own_nic());
+    }
     let metrics = String::from_utf8_lossy(&metrics).into();
     driver.inspect(|shell| (shell.sidecar_status, shell.sidecar_metrics) = (status, metrics));
     after.filter(|_| after != before).into_iter().for_each(nic_started);
@@ -310,6 +313,7 @@ impl Shell for WorkerShell {
                     self.jobs.start(job, run(job, request, layout, vllm, driver.clone()));
                 }
                 Action::Order(Order::Advance(..)) => unreachable!("each slice is a request"),
+                Action::Order(Order::Lend(_)) => {}
                 Action::Order(Order::Stop(job)) => self.jobs.stop(job),
                 Action::Order(Order::HandOff(job)) => {
                     self.worker.handle(now, job, Event::HandedOff(None))

@@ -88,7 +88,7 @@ impl<'a> Choice<'a> {
                 let streams_max = streams + streams / 8 + ENGINE_CACHE_WORTH_STREAMS;
                 willing
                     .filter(|it| cost(it).0 == fitness && cost(it).2 <= streams_max)
-                    .max_by_key(|it| affinity.rank(it.id.node))
+                    .max_by_key(|it| (is_holder(it), affinity.rank(it.id.node)))
             }
             _ if favours_cache && holder.is_some() => holder,
             // Its favourites would be asked again and again, while others have room.
