@@ -3,13 +3,15 @@
 //! A sender that has its ticket may get any of its writes to the NIC at any moment, any number of
 //! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
 //! check may wait for ever for its copy. Commands, events and jobs wait in queues. A request may be
-//! cancelled, and the NIC killed, at any point. [`source`] does the same for the sender.
+//! cancelled, and the NIC killed, at any point. [`source`] does the same for the sender, and
+//! [`sidecar`] for one whose asks wait for their pages.
 //!
 //! Over RDMA, a [`device`] checks and copies in place of the NIC.
 
 mod device;
 mod model;
 mod replay;
+mod sidecar;
 mod source;
 mod world;
 
