@@ -136,6 +136,10 @@ impl Asks {
                 self.pages_sent_early += if is_pending { count as u64 } else { 0 };
                 outgoing.send(now, sending.transfer, pins, &mut cache.pool, outbox);
             }
+            if ask.names.is_empty() && ask.promise.is_some() {
+                let Owner { caller, attempt } = ask.owner;
+                outbox.reply(caller, Reply::Accepted { attempt, cached_tokens: 0 });
+            }
         }
         self.waiting.retain(|ask| !ask.names.is_empty());
         for (owner, refusal) in refused {

@@ -193,9 +193,9 @@ impl Fetches {
 
     /// More of an attempt's pages have arrived, or have been checked.
     pub(crate) fn progressed(&mut self, attempt: AttemptId) {
-        let began_at = self.open.get(&attempt).map(|(_, fetch)| fetch.began_at);
-        self.slow_reports +=
-            u64::from(began_at.is_some_and(|at| at + SLOW_AFTER < self.advanced_at));
+        let Some((_, fetch)) = self.open.get(&attempt) else { return };
+        let is_slow = fetch.began_at + SLOW_AFTER < self.advanced_at;
+        self.slow_reports += u64::from(is_slow && fetch.extent == Extent::All(None));
     }
 
     pub(crate) fn reply(
@@ -218,6 +218,14 @@ impl Fetches {
                 if pages == 0 {
                     self.waiting.remove(&id);
                     self.answers.push_back(Answer::Pages { id, pages: Vec::new() });
+                }
+            }
+            // The wait for its pages to be computed is over, and was none of the transfer's time.
+            Reply::Accepted { attempt, .. } => {
+                if let Some((_, fetch)) = self.open.get_mut(&attempt)
+                    && mem::replace(&mut fetch.extent, Extent::All(None)) != Extent::All(None)
+                {
+                    fetch.began_at = now;
                 }
             }
             Reply::Sent { attempt, .. } => {

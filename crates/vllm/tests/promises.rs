@@ -243,3 +243,14 @@ fn a_transfer_has_its_promises_deadline_even_after_that_has_ended_or_changed() {
     let schedule = |due_at| send::Command::Schedule { id: TransferId(1), due_at };
     assert_eq!(pair.sender, [Duration::from_millis(900), Duration::MAX].map(schedule));
 }
+
+#[test]
+fn the_wait_for_a_prompt_does_not_use_up_the_time_for_retries() {
+    let mut pair = Pair::in_mid_prompt();
+    for (seconds, numbers) in [(15, [2]), (30, [3])] {
+        pair.now = Duration::from_secs(seconds);
+        pair.stage(&numbers);
+    }
+    pair.end_transfer(1, Outcome::Broken);
+    assert_eq!((pair.sends(), pair.errors.len()), (vec![1, 1, 1, 3], 0));
+}

@@ -41,7 +41,8 @@ pub enum Reply {
         #[n(1)]
         destination: Destination,
     },
-    /// To a [`crate::Prefill`] or a [`crate::Migrate`]: the pages will be sent.
+    /// To a [`crate::Prefill`] or a [`crate::Migrate`]: the pages will be sent. To a
+    /// [`crate::Call::SendPages`] under a promise: they all exist now.
     #[n(5)]
     Accepted {
         #[n(0)]
