@@ -16,7 +16,7 @@ import pytest
 from clients import Json, chat
 from fleet import HTTP, wait_until
 from gateway import Fleet, Stream, admitted, behind_gateways, engine, plainly
-from parrot import CODE, THOUGHT
+from parrot import CODE, THOUGHT, call
 
 PARAMETERS = {"properties": {"code": {"type": "string"}, "line": {"type": "integer"}}}
 TOOLS = [{"type": "function", "function": {"name": "edit", "parameters": PARAMETERS}}]
@@ -144,13 +144,13 @@ def test_each_choice_has_calls_with_ids_of_its_own(fleet: Fleet) -> None:
     assert len({it["id"] for it in calls}) == len(calls)
 
 
-def test_a_call_that_fails_its_check_is_an_error(fleet: Fleet) -> None:
-    api = fleet.gateways[0].api
+def test_a_call_that_cannot_be_read_arrives_as_it_was_written(fleet: Fleet) -> None:
+    api, arguments = fleet.gateways[0].api, '{"code": "a", "line": \n' + call("a", line="seven")
     stream = Stream(asking("mistake")).read(api)
-    assert (stream.status, stream.error, stream.finish_reason) == (200, "invalid_answer", None)
-    assert stream.tool_calls == [{"name": "edit", "arguments": '{"code": "a", "line": '}]
-    whole = HTTP.post(f"{api}/v1/chat/completions", json=asking("mistake"))
-    assert whole.status_code == 500 and "`line` is not of the type" in whole.text
+    assert (stream.error, stream.finish_reason) == ("", "tool_calls")
+    assert stream.tool_calls == [{"name": "edit", "arguments": arguments}]
+    [choice] = admitted(f"{api}/v1/chat/completions", asking("mistake")).json()["choices"]
+    assert [it["function"] for it in choice["message"]["tool_calls"]] == stream.tool_calls
 
 
 def test_a_stream_whose_reasoning_is_hidden_is_never_silent(fleet: Fleet) -> None:

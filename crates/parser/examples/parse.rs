@@ -34,6 +34,7 @@ struct Answer {
     reasoning: String,
     content: String,
     calls: Vec<Call>,
+    has_mistake: bool,
     error: Option<String>,
 }
 
@@ -63,14 +64,14 @@ fn parse(request: Request) -> Result<Answer, &'static str> {
         let format = CallFormat::named(&name).ok_or("those calls are not listed")?;
         let tool = |it: Function| (it.name, vec![Tool::new(it.parameters, it.strict)]);
         let offered = request.tools.into_iter().map(tool).collect();
-        setup.tools =
-            Some(Tools { format, choice: Choice::Auto, allows_parallel_calls: true, offered });
+        setup.tools = Some(Tools::new(format, offered));
     }
     let (mut parser, mut pieces) = (Parser::new(setup), Vec::new());
     let result = parser
         .push(&request.text, &mut pieces)
         .and_then(|()| parser.finish(End::Stop, &mut pieces));
     let mut answer = Answer { error: result.err().map(|it| it.to_string()), ..Answer::default() };
+    answer.has_mistake = parser.has_given_up();
     for piece in pieces {
         match (piece, answer.calls.last_mut()) {
             (Piece::Reasoning(text), _) => answer.reasoning += &text,
@@ -79,7 +80,7 @@ fn parse(request: Request) -> Result<Answer, &'static str> {
                 answer.calls.push(Call { id, name, arguments: String::new() })
             }
             (Piece::Arguments(text), Some(call)) => call.arguments += &text,
-            (Piece::Arguments(_) | Piece::CallEnd, _) => {}
+            (Piece::Arguments(_) | Piece::CallEnd | Piece::BrokenCall(_), _) => {}
         }
     }
     Ok(answer)

@@ -1,29 +1,31 @@
 //! What follows an answer's reasoning: content, and the calls in it.
 //!
 //! ```text
-//! Content ──opener──▶ Section ──call's start──▶ Object, or Arguments ⇄ Value
-//!    ▲                 │   ▲                                │
-//!    └──section's end──┘   └───────────call's end───────────┘
+//! Content ──opener──▶ Section ──call's start──▶ InCall
+//!    ▲                 │   ▲                       │
+//!    └──section's end──┘   └──────call's end───────┘
 //! ```
 //!
-//! A value between tags has no escapes, so it ends at the first closing tag that the rest of a call
-//! could follow. If it only quoted those tags, its real closing tag is left over, and that is an
-//! error. So such a call ends only once the next has started or the answer is over.
+//! A value with no escapes may only have quoted the markup that ends its call. Its real end is then left
+//! over. So such a call ends only once the next has started or the answer is over.
+//!
+//! Nothing after a mistake is parsed, since it may be quoted in a value. It comes as it was written: as
+//! the arguments of the call that has started, or else as content.
 
 use std::mem;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::arguments::{Reader, Target};
 use crate::call::Call;
-use crate::formats::{CallFormat, Naming, Tags};
+use crate::formats::{CallFormat, Naming};
 use crate::json::{self, Json};
 use crate::offsets::Offsets;
 use crate::pattern::{Match, Text, WHITESPACE, lead};
-use crate::pieces::{End, Error, Piece, Pieces};
-use crate::schema::{Allowed, Budget};
+use crate::pieces::{End, Error, Piece, Pieces, Step};
+use crate::schema::Budget;
 use crate::tools::{Choice, Tools};
-use crate::value::Value;
 
 pub(crate) struct Body {
     tools: Tools,
@@ -35,6 +37,12 @@ pub(crate) struct Body {
     calls_before_opener: usize,
     /// The latest call has passed its check, and has yet to be ended.
     is_call_due: bool,
+    /// The answer's text from the start of the call that is open or due, or else from the latest opener.
+    written: String,
+    /// Where that has the start of a call which has no name yet.
+    unnamed_at: Option<usize>,
+    /// Where it has the latest call's arguments, if they go out as they are written.
+    arguments_at: Option<usize>,
     /// Content that has not gone out. It is blank, or it follows a call that is due.
     held: String,
     /// Where that ends in the answer.
@@ -50,9 +58,7 @@ pub(crate) struct Body {
     has_text: bool,
     /// Content has gone out since the latest call. Whitespace alone is only a call's padding.
     has_content: bool,
-    /// A call has been opened, if only in the reasoning. A closing tag is no content after that.
-    pub(crate) has_opened: bool,
-    /// A client's grammar allows either calls or content, so its content may quote an opener.
+    /// It has either calls or content, so its content may quote an opener.
     is_exclusive: bool,
     budget: Budget,
 }
@@ -82,6 +88,10 @@ enum State {
         has_start: bool,
         part: Part,
     },
+    /// After a mistake in the latest call.
+    Broken,
+    /// After any other mistake.
+    AsWritten,
 }
 
 /// Where in a call the text is.
@@ -90,12 +100,9 @@ enum Part {
     Whole(Json),
     BeforeObject,
     Object,
+    /// Arguments that are no JSON.
+    Rewritten(Reader),
     AfterObject,
-    /// Between two arguments that have tags.
-    Arguments,
-    /// Just after an argument's tag.
-    ValueStart(Value),
-    Value(Value),
 }
 
 #[derive(Deserialize)]
@@ -107,18 +114,19 @@ struct WholeCall<'a> {
     arguments: Option<&'a RawValue>,
 }
 
-/// How much text a step has read, or `None` if it must wait for more.
-type Step = Result<Option<usize>, Error>;
-
 impl Body {
     pub(crate) fn new(leeway: Leeway, tools: Tools, is_free: bool, is_exclusive: bool) -> Self {
         Self {
+            is_exclusive: is_exclusive || tools.format.opens_only_at_start,
             tools,
             state: State::Content,
             call: Call::default(),
             calls: 0,
             calls_before_opener: 0,
             is_call_due: false,
+            written: String::new(),
+            unnamed_at: None,
+            arguments_at: None,
             held: String::new(),
             held_end: 0,
             offsets: Offsets::default(),
@@ -127,8 +135,6 @@ impl Body {
             leeway,
             has_text: false,
             has_content: false,
-            has_opened: false,
-            is_exclusive,
             budget: Budget::new(),
         }
     }
@@ -141,43 +147,109 @@ impl Body {
         self.calls > 0
     }
 
+    pub(crate) fn has_given_up(&self) -> bool {
+        matches!(self.state, State::Broken | State::AsWritten)
+    }
+
     pub(crate) fn is_in_call(&self) -> bool {
         !matches!(self.state, State::Content)
     }
 
-    /// Reads the next of `text`. Content also ends at `boundary`, which is the caller's to read.
-    pub(crate) fn step(&mut self, text: Text, boundary: Option<&str>, pieces: &mut Pieces) -> Step {
-        let length = match mem::replace(&mut self.state, State::Content) {
-            State::Content => self.read_content(text, boundary, pieces),
+    /// Reads the next of `text`. Content leaves out any of `wrappers`.
+    pub(crate) fn step(&mut self, text: Text, wrappers: &[&str], pieces: &mut Pieces) -> Step {
+        let step = match mem::replace(&mut self.state, State::Content) {
+            State::Content => self.read_content(text, wrappers, pieces),
             State::Opener => Ok(self.read_opener(text)),
             State::Section { has_start } => self.read_section(has_start, text, pieces),
             State::InCall { has_start, part } => self.read_call(has_start, part, text, pieces),
-        }?;
+            state => {
+                self.state = state;
+                self.read_as_written(text, pieces);
+                return Ok((!text.rest.is_empty()).then_some(text.rest.len()));
+            }
+        };
+        let length = step.or_else(|why| self.give_up(why, text.at, pieces).map(|()| Some(0)))?;
+        if self.is_in_call() || self.is_call_due {
+            self.written.push_str(&text.rest[..length.unwrap_or(0)]);
+        }
         self.budget.earn(length.unwrap_or(0));
         Ok(length)
+    }
+
+    /// Stops parsing at that place in the answer, unless a schema or a grammar would be broken.
+    fn give_up(&mut self, why: Error, at: usize, pieces: &mut Pieces) -> Result<(), Error> {
+        let Some(start) = self.unnamed_at else {
+            if self.tools.is_strict(&self.call.name) {
+                return Err(why);
+            }
+            (self.state, self.is_call_due) = (State::Broken, false);
+            self.held.clear();
+            return Ok(());
+        };
+        self.admit(Leeway::OfferedCallsAndContent, "it has a call")?;
+        self.end_call(pieces);
+        (self.state, self.held_end) = (State::AsWritten, at);
+        let text = self.written.split_off(start);
+        self.push_content(&text, pieces);
+        Ok(())
+    }
+
+    fn read_as_written(&mut self, text: Text, pieces: &mut Pieces) {
+        if let State::Broken = self.state {
+            self.written.push_str(text.rest);
+        } else {
+            self.held_end = text.at + text.rest.len();
+            self.push_content(text.rest, pieces);
+        }
+    }
+
+    /// The rest of a broken call's arguments. Those that were rewritten as JSON cannot be taken back, so they
+    /// are followed by the whole call, on a line of its own. No client can take that for JSON.
+    fn broken_arguments(&self) -> String {
+        let (taken, sent) = (self.call.arguments.text(), self.call.sent);
+        let Some(start) = self.arguments_at else {
+            let end = taken.len() - usize::from(self.call.depth() == 0 && !taken.is_empty());
+            return format!("{}\n{}", &taken[sent..end], self.written);
+        };
+        let (format, text) = (self.format(), self.written[start..].trim_start_matches(WHITESPACE));
+        let section_end = format.section.iter().map(|it| it.end);
+        let mut markup = section_end.chain(format.call_ends[0].rsplit('~'));
+        let bare = markup.try_fold(text, |text, it| text.trim_end().strip_suffix(it));
+        // Where a brace is missing, the last may be the arguments' own.
+        let is_whole = |it: &&str| {
+            it.len() >= taken.len() && it.matches('}').count() >= it.matches('{').count()
+        };
+        bare.map(str::trim_end).filter(is_whole).unwrap_or(text)[sent..].into()
     }
 
     /// `unread` is the text that no step could read.
     pub(crate) fn finish(
         &mut self,
         end: End,
-        Text { rest: unread, at, .. }: Text,
+        mut unread: Text,
         pieces: &mut Pieces,
     ) -> Result<(), Error> {
         let is_whole = match (&self.state, end) {
-            (State::Section { has_start }, End::StopString(it)) => {
-                *has_start && self.may_follow_a_call(it)
+            (State::Content | State::Broken | State::AsWritten, _) | (_, End::Length) => true,
+            (State::Section { has_start: true }, End::Stop) => self.section_has_a_call(),
+            (State::Section { has_start: true }, End::StopString(it)) => {
+                self.section_has_a_call() && self.may_follow_a_call(it)
             }
-            (state, _) => matches!(state, State::Content | State::Section { has_start: true }),
+            _ => false,
         };
-        if end != End::Length && !(is_whole && unread.is_empty() && self.has_all_its_calls()) {
-            return Err(Error::new(match (self.calls, is_whole, &self.tools.choice) {
-                (0, true, Choice::Required | Choice::Named(_)) => {
-                    "it has no call, though `tool_choice` demands one"
-                }
-                _ => "it stops in the middle of a call, or a value quotes its format's tags",
-            }));
+        if !is_whole {
+            let why = "it stops in the middle of a call, or a value quotes its format's tags";
+            self.give_up(Error::new(why), unread.at, pieces)?;
+            self.read_as_written(unread, pieces);
+            unread = unread.after(unread.rest.len());
         }
+        if let State::Broken = self.state {
+            pieces.push(Piece::Arguments(self.broken_arguments()));
+            if end != End::Length {
+                pieces.push(Piece::BrokenCall(mem::take(&mut self.written)));
+            }
+        }
+        let Text { rest: unread, at, .. } = unread;
         if end != End::Length && (self.has_text || self.calls == 0) {
             self.admit(Leeway::OfferedCallsAndContent, "it has content")?;
         }
@@ -188,7 +260,7 @@ impl Body {
         }
         self.held.push_str(match &self.state {
             State::InCall { part: Part::Whole(json), .. } => json.text(),
-            State::InCall { part: Part::Value(value), .. } => value.held(),
+            State::InCall { part: Part::Rewritten(reader), .. } => reader.held(),
             _ => "",
         });
         self.held.push_str(unread);
@@ -210,26 +282,41 @@ impl Body {
     /// other, that call's last tags were quoted in a value.
     fn may_follow_a_call(&self, stop: &str) -> bool {
         let (format, stop) = (self.format(), stop.trim_start_matches(WHITESPACE));
-        let mut markup =
-            format.section.iter().map(|it| it.end).chain([format.call_start]).map(lead);
+        let starts = format.call_starts.iter().copied();
+        let mut markup = format.section.iter().map(|it| it.end).chain(starts).map(lead);
         let is_markup = markup.any(|it| it.starts_with(stop) || stop.starts_with(it));
-        format.tags.is_none() || (is_markup && !stop.is_empty())
-    }
-
-    fn has_all_its_calls(&self) -> bool {
-        self.section_has_a_call() || (self.tools.choice == Choice::Auto && !self.is_in_call())
+        format.closer().is_none() || (is_markup && !stop.is_empty())
     }
 
     fn section_has_a_call(&self) -> bool {
         self.calls > self.calls_before_opener
     }
 
-    fn read_content(&mut self, text: Text, boundary: Option<&str>, pieces: &mut Pieces) -> Step {
+    fn read_content(&mut self, text: Text, wrappers: &[&str], pieces: &mut Pieces) -> Step {
         let format = self.format();
+        if let (_, Match::Yes { length, .. }) = text.begins_with_any(wrappers.iter().copied()) {
+            return Ok(Some(length));
+        }
+        // It is padding if a call follows.
+        let separator = format.separator.filter(|_| format.section.is_none());
+        let follows_call = self.calls > 0 && !self.has_content;
+        if follows_call && separator.is_some_and(|it| text.rest.starts_with(it)) {
+            let mut verdicts =
+                format.openers.iter().map(|it| text.after(1).begins_with_all(&["~", it]));
+            match verdicts.find(|it| *it != Match::No).unwrap_or(Match::No) {
+                Match::Yes { .. } => return Ok(Some(1)),
+                Match::Maybe => return Ok(None),
+                Match::No => {}
+            }
+        }
         let may_call = !(self.is_exclusive && self.has_content);
         let openers = format.openers.iter().copied().filter(|_| may_call);
-        let closer = format.closer().filter(|_| self.has_opened);
-        let mut length = text.plain_length(openers.clone().chain(closer).chain(boundary));
+        let closer = format.closer().filter(|_| self.is_call_due);
+        let mut length =
+            text.plain_length(openers.clone().chain(closer).chain(wrappers.iter().copied()));
+        if follows_call && separator.is_some() && text.padding() > 0 {
+            length = text.padding();
+        }
         if self.is_exclusive && !self.has_content && length > text.padding() {
             // No opener counts after this character.
             length = text.rest.ceil_char_boundary(text.padding() + 1);
@@ -239,14 +326,19 @@ impl Body {
             self.push_content(&text.rest[..length], pieces);
             return Ok(Some(length));
         }
-        if let (_, Match::Yes { .. }) = text.begins_with_any(closer) {
-            return Err(Error::new("a value of a call quotes its format's tags"));
+        match (text.begins_with_any(openers).1, text.begins_with_any(closer).1) {
+            (Match::Yes { .. }, _) => {
+                if !self.is_call_due {
+                    self.written.clear();
+                }
+                (self.state, self.unnamed_at) = (State::Opener, Some(self.written.len()));
+                Ok(Some(0))
+            }
+            (Match::No, Match::Yes { .. }) => {
+                Err(Error::new("a value of a call quotes its format's tags"))
+            }
+            _ => Ok(None),
         }
-        if let (_, Match::Yes { .. }) = text.begins_with_any(openers) {
-            (self.state, self.has_opened) = (State::Opener, true);
-            return Ok(Some(0));
-        }
-        Ok(None)
     }
 
     fn push_content(&mut self, text: &str, pieces: &mut Pieces) {
@@ -280,32 +372,50 @@ impl Body {
         let is_listed = format.naming == Naming::Field;
         if text.rest.is_empty() {
             return Ok(None);
-        } else if text.padding() > 0 || (is_listed && text.rest.starts_with(',')) {
+        } else if text.padding() > 0 || format.separator.is_some_and(|it| text.rest.starts_with(it))
+        {
             return Ok(Some(text.padding().max(1)));
         }
         let end = format.section.as_ref().map(|it| it.end).filter(|_| self.section_has_a_call());
-        let enter = |part| State::InCall { has_start, part };
-        match text.begins_with_any([format.call_start].into_iter().chain(end)) {
-            (_, Match::Maybe) => Ok(None),
-            (0, Match::Yes { length, name }) if !(is_listed && name.contains('\\')) => {
-                let (id, name) = self.id_and_name(name)?;
-                self.start_call(id, &name, pieces)?;
-                let part = if format.tags.is_some() { Part::Arguments } else { Part::BeforeObject };
-                self.state = enter(part);
-                Ok(Some(length))
-            }
-            (1, Match::Yes { length, .. }) => {
-                if format.tags.is_none() {
+        let starts = format.call_starts.iter().copied();
+        let (index, verdict) = text.begins_with_any(starts.clone().chain(end));
+        let (start, enter) =
+            (format.call_starts.get(index), |part| State::InCall { has_start, part });
+        match (verdict, start) {
+            (Match::Maybe, _) => return Ok(None),
+            (Match::Yes { length, .. }, None) => {
+                if format.closer().is_none() {
                     self.end_call(pieces);
                 }
                 self.state = State::Content;
+                return Ok(Some(length));
+            }
+            _ if starts.map(lead).any(|it| text.rest.starts_with(it)) => {
+                self.unnamed_at.get_or_insert(self.written.len());
+            }
+            _ => {}
+        }
+        match (verdict, start) {
+            (Match::Yes { mut length, name }, Some(start))
+                if !(is_listed && name.contains('\\')) =>
+            {
+                let (id, name) = self.id_and_name(name)?;
+                self.start_call(id, &name, pieces)?;
+                if let Some(reader) = Reader::of(format) {
+                    self.call.write("{", pieces)?;
+                    self.state = enter(Part::Rewritten(reader));
+                } else {
+                    length -= usize::from(start.ends_with('{'));
+                    self.arguments_at = Some(self.written.len() + length);
+                    self.state = enter(Part::BeforeObject);
+                }
                 Ok(Some(length))
             }
             _ if is_listed && text.rest.starts_with('{') => {
                 self.state = enter(Part::Whole(Json::default()));
                 Ok(Some(0))
             }
-            _ => Err(misshapen()),
+            _ => Err(Error::misshapen()),
         }
     }
 
@@ -322,7 +432,7 @@ impl Body {
                 Ok((Some(written.into()), name.strip_prefix("functions.").unwrap_or(name).into()))
             }
             (Naming::Chosen, Choice::Named(name)) => Ok((None, name.clone())),
-            _ => Ok((None, written.into())),
+            (naming, _) => Ok((None, naming.unescaped(written))),
         }
     }
 
@@ -332,7 +442,9 @@ impl Body {
         name: &str,
         pieces: &mut Pieces,
     ) -> Result<(), Error> {
-        self.tools.admit(name, self.calls)?;
+        if !self.tools.allow(name, self.calls) {
+            return Err(Error::new("the request does not allow that call"));
+        }
         match self.tools.named(name) {
             [] => self.admit(Leeway::Anything, "it calls a tool that is not offered")?,
             _ => self.admit(Leeway::OfferedCalls, "it has a call")?,
@@ -342,10 +454,11 @@ impl Body {
             self.release_content(pieces);
         }
         self.held.clear();
-        (self.call, self.has_content) = (Call::new(name), false);
+        self.written.drain(..self.unnamed_at.take().unwrap_or(0));
+        (self.call, self.arguments_at, self.has_content) = (Call::new(name), None, false);
         self.calls += 1;
         pieces.push(Piece::CallStart { id, name: name.into() });
-        if self.format().tags.is_some() { self.call.write("{", pieces) } else { Ok(()) }
+        Ok(())
     }
 
     fn end_call(&mut self, pieces: &mut Pieces) {
@@ -361,7 +474,7 @@ impl Body {
         let had_grammar = self.has_grammar && !self.is_free && is_set_off;
         self.call.check(&self.tools, had_grammar, &mut self.budget)?;
         self.is_call_due = true;
-        match (&self.format().section, &self.format().tags) {
+        match (&self.format().section, self.format().closer()) {
             (Some(_), _) => self.state = State::Section { has_start },
             (None, Some(_)) => {}
             (None, None) => self.end_call(pieces),
@@ -371,50 +484,41 @@ impl Body {
 
     fn read_call(&mut self, has_start: bool, part: Part, text: Text, pieces: &mut Pieces) -> Step {
         let format = self.format();
-        let (part, length) = match (part, &format.tags) {
-            (Part::AfterObject, _) if format.call_end.is_empty() => (None, Some(0)),
-            (part, _) if text.rest.is_empty() => (Some(part), None),
-            (part @ (Part::BeforeObject | Part::AfterObject | Part::Arguments), _)
-                if text.padding() > 0 =>
-            {
+        let ends = format.call_ends.iter().copied();
+        let (part, length) = match part {
+            Part::AfterObject if format.call_ends == [""] => (None, Some(0)),
+            part if text.rest.is_empty() => (Some(part), None),
+            Part::BeforeObject | Part::AfterObject if text.padding() > 0 => {
                 (Some(part), Some(text.padding()))
             }
-            (Part::Whole(mut json), _) => {
+            Part::Whole(mut json) => {
                 let length = json.take(text.rest, 0)?.len();
                 if json.depth() == 0 {
                     self.read_whole_call(json.text(), pieces)?;
                 }
                 ((json.depth() > 0).then_some(Part::Whole(json)), Some(length))
             }
-            (Part::BeforeObject, _) if !text.rest.starts_with('{') => {
-                self.call.write("{}", pieces)?;
-                (Some(Part::AfterObject), Some(0))
-            }
-            (Part::BeforeObject | Part::Object, _) => {
+            Part::Object => {
                 let length = self.call.write_until(0, text.rest, pieces)?;
                 let part = if self.call.depth() > 0 { Part::Object } else { Part::AfterObject };
                 (Some(part), Some(length))
             }
-            (Part::Arguments, Some(tags)) => self.read_tag(tags, text, pieces)?,
-            (Part::ValueStart(value), Some(tags)) => {
-                let is_wrapped = tags.wraps_in_newlines && text.rest.starts_with('\n');
-                (Some(Part::Value(value)), Some(is_wrapped.into()))
+            Part::Rewritten(mut reader) => {
+                let Self { call, tools, budget, .. } = self;
+                let length = reader.step(text, &mut Target { call, tools, budget, pieces })?;
+                let has_ended = self.call.depth() == 0;
+                (Some(if has_ended { Part::AfterObject } else { Part::Rewritten(reader) }), length)
             }
-            (Part::Value(mut value), Some(tags)) => {
-                let (length, has_ended) = value_length(format, tags, text)?;
-                value.push(&text.rest[..length], &mut self.call, pieces)?;
-                match has_ended {
-                    Some(tag_length) => {
-                        value.end(&mut self.call, pieces)?;
-                        (Some(Part::Arguments), Some(length + tag_length))
-                    }
-                    None => (Some(Part::Value(value)), (length > 0).then_some(length)),
+            Part::BeforeObject if text.rest.starts_with('{') => (Some(Part::Object), Some(0)),
+            part => match (text.begins_with_any(ends).1, part) {
+                (Match::Maybe, part) => (Some(part), None),
+                (Match::Yes { length, .. }, Part::AfterObject) => (None, Some(length)),
+                (Match::Yes { length: length @ 1.., .. }, _) => {
+                    self.arguments_at = None;
+                    self.call.write("{}", pieces)?;
+                    (None, Some(length))
                 }
-            }
-            (part, _) => match text.begins_with(format.call_end) {
-                Match::Yes { length, .. } => (None, Some(length)),
-                Match::Maybe => (Some(part), None),
-                Match::No => return Err(misshapen()),
+                _ => return Err(Error::misshapen()),
             },
         };
         match part {
@@ -425,7 +529,7 @@ impl Body {
     }
 
     fn read_whole_call(&mut self, json: &str, pieces: &mut Pieces) -> Result<(), Error> {
-        let call: WholeCall = serde_json::from_str(json).map_err(|_| misshapen())?;
+        let call: WholeCall = serde_json::from_str(json).map_err(|_| Error::misshapen())?;
         let arguments = call.arguments.map_or("{}", RawValue::get);
         if !arguments.starts_with('{') {
             return Err(json::malformed());
@@ -433,81 +537,8 @@ impl Body {
         self.start_call(call.id, &call.name, pieces)?;
         self.call.write(arguments, pieces)
     }
-
-    /// Reads an argument's tag, or the call's end, after which there is no part.
-    fn read_tag(
-        &mut self,
-        tags: &Tags,
-        text: Text,
-        pieces: &mut Pieces,
-    ) -> Result<(Option<Part>, Option<usize>), Error> {
-        let starts = tags.starts.iter().map(|it| it.0);
-        let (index, length, name) =
-            match text.begins_with_any(starts.chain([self.format().call_end])) {
-                (index, Match::Yes { length, name }) => (index, length, name),
-                (_, Match::Maybe) => return Ok((Some(Part::Arguments), None)),
-                (_, Match::No) => return Err(misshapen()),
-            };
-        let Some(&(_, marked)) = tags.starts.get(index) else {
-            self.call.write("}", pieces)?;
-            return Ok((None, Some(length)));
-        };
-        let argument = self.call.next_argument(name);
-        let allowed = Allowed::of(self.tools.named(&self.call.name), argument, &mut self.budget)?;
-        let comma = if self.call.has_arguments() { ", " } else { "" };
-        self.call.write(&format!("{comma}\"{}\": ", json::escaped(name)), pieces)?;
-        let value = Value::new(name, allowed, marked, tags.notation);
-        Ok((Some(Part::ValueStart(value)), Some(length)))
-    }
-}
-
-/// How much of `text` is surely a value's, and the length of its closing tag if that comes next.
-fn value_length(
-    format: &CallFormat,
-    tags: &Tags,
-    text: Text,
-) -> Result<(usize, Option<usize>), Error> {
-    let (argument, newline) = (lead(tags.starts[0].0), tags.wraps_in_newlines.then_some("\n"));
-    let length = text.plain_length([tags.end, argument].into_iter().chain(newline));
-    if length > 0 {
-        return Ok((length, None));
-    }
-    match text.begins_with(argument) {
-        Match::Yes { .. } => {
-            return Err(Error::new("a value of a call quotes its format's tags, or lacks its end"));
-        }
-        Match::Maybe => return Ok((0, None)),
-        Match::No => {}
-    }
-    let newline = newline.filter(|it| text.rest.starts_with(it)).unwrap_or_default();
-    let after_value = |sequel: [&str; 3]| {
-        text.begins_with_all(&[newline, tags.end, "~", sequel[0], sequel[1], sequel[2]])
-    };
-    let call_end = format.call_end;
-    let verdicts = match &format.section {
-        None => [[argument, "", ""], [call_end, "", ""], [call_end, "", ""]],
-        Some(section) => [
-            [argument, "", ""],
-            [call_end, "~", section.end],
-            [call_end, "~", lead(format.call_start)],
-        ],
-    }
-    .map(after_value);
-    let ends_answer = matches!(after_value([call_end, "~", ""]),
-        Match::Yes { length, .. } if text.is_all && length == text.rest.len());
-    Ok(if ends_answer || verdicts.iter().any(|it| matches!(it, Match::Yes { .. })) {
-        (0, Some(newline.len() + tags.end.len()))
-    } else if verdicts.contains(&Match::Maybe) {
-        (0, None)
-    } else {
-        (1, None)
-    })
 }
 
 fn is_blank(text: &str) -> bool {
     text.trim_start_matches(WHITESPACE).is_empty()
-}
-
-fn misshapen() -> Error {
-    Error::new("a call is not in its model's format")
 }

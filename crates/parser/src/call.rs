@@ -10,7 +10,9 @@ use crate::tools::Tools;
 #[derive(Default)]
 pub(crate) struct Call {
     pub(crate) name: String,
-    arguments: Json,
+    pub(crate) arguments: Json,
+    /// How much of their text has gone out.
+    pub(crate) sent: usize,
     /// Each argument whose text is both a string and another type, with the value that it was not given.
     pub(crate) other_readings: Vec<(String, Value)>,
 }
@@ -29,8 +31,15 @@ impl Call {
         self.arguments.depth()
     }
 
-    pub(crate) fn has_arguments(&self) -> bool {
-        self.arguments.text().len() > "{".len()
+    /// Begins the next item of an array, or the value with that name.
+    pub(crate) fn begin_value(
+        &mut self,
+        name: Option<&str>,
+        pieces: &mut Pieces,
+    ) -> Result<(), Error> {
+        let comma = if self.arguments.text().ends_with(['{', '[', ',']) { "" } else { ", " };
+        let name = name.map(|it| format!("\"{}\": ", json::escaped(it)));
+        self.write(&format!("{comma}{}", name.unwrap_or_default()), pieces)
     }
 
     /// Adds `json` up to the bracket that returns to `depth`, and says how much that was.
@@ -45,6 +54,7 @@ impl Call {
         let taken = self.arguments.take(json, depth)?;
         let held = if self.depth() == 0 { "}".len() } else { 0 };
         pieces.push(Piece::Arguments(taken[..taken.len() - held].to_owned()));
+        self.sent += taken.len() - held;
         Ok(taken.len())
     }
 

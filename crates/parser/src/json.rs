@@ -39,6 +39,12 @@ impl Json {
         self.open.len()
     }
 
+    /// Whether it has just opened an object, or has just had a comma in one.
+    pub(crate) fn expects_name(&self) -> bool {
+        matches!((&self.place, self.open.last()), (Place::Outside, Some(Container::Object(_))))
+            && self.text.ends_with(['{', ','])
+    }
+
     /// Takes `text` up to the bracket that leaves only `depth` containers open, or else all of it.
     /// Returns what it took.
     pub(crate) fn take<'a>(&mut self, text: &'a str, depth: usize) -> Result<&'a str, Error> {

@@ -2,20 +2,22 @@
 //!
 //! Text goes in, in chunks of any size, and [`Piece`]s come out. There is no I/O and no clock.
 //!
-//! - Every byte is in a piece or is the format's markup, or else the answer is an [`Error`].
-//! - A text with two readings is an error too.
+//! - Every byte is in a piece or is the format's markup.
+//! - From a call that cannot be read on, or that has two readings, the answer comes as it was written.
 //! - What the pieces add up to does not depend on where the chunks were cut.
 //! - A call's arguments are not whole JSON, and the call does not end, until its checks have passed.
-//! - Content that breaks its [`Constraint`] is an error, unless the answer's limit cut it off.
+//! - An answer that breaks a strict tool's schema or its [`Constraint`] is an [`Error`], unless its limit cut it off.
 //! - The time is linear in the answer's length.
 //!
 //! The [`Parser`] takes off the reasoning, and `body` finds the calls in the rest, by a row of
-//! `formats`. `tests/round_trip.rs` holds each of those rows to the rules above.
+//! `formats`. `harmony` does both for gpt-oss. `tests/round_trip.rs` holds each format to the rules above.
 
+mod arguments;
 mod body;
 mod call;
 mod constraint;
 mod formats;
+mod harmony;
 mod json;
 mod offsets;
 mod parser;
@@ -24,11 +26,10 @@ mod pieces;
 mod python;
 mod schema;
 mod tools;
-mod value;
 
 pub use self::constraint::Constraint;
-pub use self::formats::{CALL_FORMATS, CallFormat, REASONING_FORMATS, ReasoningFormat};
+pub use self::formats::{CALL_FORMATS, CallFormat, Opening, REASONING_FORMATS, ReasoningFormat};
 pub use self::parser::{BeginsIn, Parser, Reasoning, Setup};
 pub use self::pieces::{End, Error, Piece};
 pub use self::schema::{in_rusts_syntax, pattern_of_format};
-pub use self::tools::{Choice, Tool, Tools};
+pub use self::tools::{Choice, Tool, ToolKind, Tools};

@@ -9,10 +9,11 @@ use std::ops::Range;
 
 use crate::body::{Body, Leeway};
 use crate::constraint::Constraint;
-use crate::formats::ReasoningFormat;
+use crate::formats::{Opening, ReasoningFormat};
+use crate::harmony::Harmony;
 use crate::offsets::Offsets;
 use crate::pattern::{Match, Text};
-use crate::pieces::{End, Error, Piece, Pieces};
+use crate::pieces::{End, Error, Piece, Pieces, Step};
 use crate::tools::{Choice, Tools};
 
 /// What a request tells of its answer.
@@ -62,6 +63,8 @@ pub struct Parser {
     opens_with_call: bool,
     phase: Phase,
     body: Option<Body>,
+    /// Markup that content leaves out.
+    wrappers: &'static [&'static str],
     /// Text that may be markup, depending on what follows.
     unread: String,
     /// How much text it has been given.
@@ -78,10 +81,9 @@ enum Phase {
     Start,
     Reasoning,
     Draft(Draft),
-    /// `is_in_doubt`: another end of the reasoning would give the answer a second reading.
-    Body {
-        is_in_doubt: bool,
-    },
+    Body,
+    /// It reads the whole answer by itself.
+    Harmony(Box<Harmony>),
 }
 
 /// Text that is reasoning only if the end of that follows, such as a call's opener and the rest.
@@ -124,23 +126,28 @@ impl Parser {
         let leeway = setup.leeway();
         let Setup {
             reasoning,
-            tools,
+            mut tools,
             has_grammar,
             is_free,
             is_exclusive,
             is_reasoning_secret,
             constraint,
         } = setup;
+        let lists =
+            [reasoning.map(|it| it.format.wrappers), tools.as_ref().map(|it| it.format.wrappers)];
         Self {
             reasoning,
             has_grammar,
             is_reasoning_secret,
             opens_with_call: false,
-            phase: if reasoning.is_some() {
-                Phase::Start
-            } else {
-                Phase::Body { is_in_doubt: false }
+            phase: match reasoning.map(|it| it.format.opening) {
+                Some(Opening::Header) => {
+                    Phase::Harmony(Box::new(Harmony::new(tools.take(), is_free)))
+                }
+                Some(_) => Phase::Start,
+                None => Phase::Body,
             },
+            wrappers: lists.into_iter().flatten().find(|it| !it.is_empty()).unwrap_or_default(),
             body: tools.map(|tools| Body::new(leeway, tools, is_free, is_exclusive)),
             unread: String::new(),
             position: 0,
@@ -155,9 +162,18 @@ impl Parser {
         self.position
     }
 
+    /// Whether a mistake in a call has made it pass on the rest of the answer as that is written.
+    pub fn has_given_up(&self) -> bool {
+        self.body.as_ref().is_some_and(Body::has_given_up)
+    }
+
     /// The position at which it took that byte of the content that it has given out.
     pub fn position_of_content(&self, offset: usize) -> usize {
-        let offsets = self.body.as_ref().map_or(&self.offsets, |it| &it.offsets);
+        let offsets = match (&self.phase, &self.body) {
+            (Phase::Harmony(harmony), _) => &harmony.offsets,
+            (_, Some(body)) => &body.offsets,
+            (_, None) => &self.offsets,
+        };
         self.rereading.source_of(offsets.source_of(offset))
     }
 
@@ -182,16 +198,24 @@ impl Parser {
         self.has_grammar
             && matches!(
                 (&self.phase, &self.constraint),
-                (Phase::Body { .. }, Some((Constraint::Grammar, _)))
+                (Phase::Body, Some((Constraint::Grammar, _)))
             )
             && self.reasoning.is_some_and(|it| !is_only_tag(it.format.end))
     }
 
     /// Takes a special token. Text leaves those out, but a call's values and its markup do not.
     pub fn push_special(&mut self, name: &str, pieces: &mut Vec<Piece>) -> Result<(), Error> {
+        if let Phase::Harmony(_) = self.phase {
+            self.position += name.len();
+            return self.keeping_content(pieces, |parser, pieces| match &mut parser.phase {
+                Phase::Harmony(harmony) => harmony.push_special(name, parser.position, pieces),
+                _ => Ok(()),
+            });
+        }
         let is_for_call = |body: &Body| body.is_in_call() || body.format().uses(name);
+        let tags = self.reasoning.iter().flat_map(|it| [it.format.start, it.format.end]);
         let counts = self.body.as_ref().is_some_and(is_for_call)
-            || self.reasoning.is_some_and(|it| [it.format.start, it.format.end].contains(&name));
+            || tags.chain(self.wrappers.iter().copied()).any(|it| it.contains(name));
         if let Phase::Draft(draft) = &mut self.phase {
             draft.specials.push(self.position..self.position + name.len());
         } else if !counts {
@@ -202,38 +226,39 @@ impl Parser {
 
     /// Takes the vocabulary's token for the end of the reasoning.
     pub fn push_reasoning_end(&mut self, pieces: &mut Vec<Piece>) -> Result<(), Error> {
-        if !matches!(self.phase, Phase::Body { .. }) {
+        let is_first = matches!(self.phase, Phase::Start) && self.unread.trim().is_empty();
+        if is_first && self.is_tagged() {
+            self.unread.clear();
+        } else if !matches!(self.phase, Phase::Body) {
             self.read(true, &mut Pieces(pieces))?;
         }
-        match self.phase {
-            Phase::Body { is_in_doubt: true } if !self.is_in_call() => Err(second_end()),
-            Phase::Body { .. } => self.push(self.reasoning.map_or("", |it| it.format.end), pieces),
-            _ => {
-                self.end_reasoning(&mut Pieces(pieces));
-                Ok(())
-            }
+        if let Phase::Body = self.phase {
+            return self.push(self.reasoning.map_or("", |it| it.format.end), pieces);
         }
+        self.end_reasoning(&mut Pieces(pieces));
+        Ok(())
     }
 
     /// Adds the last pieces.
     pub fn finish(&mut self, end: End, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
-        let has_call = self.body.as_ref().is_some_and(Body::has_call);
+        let has_call = self.body.as_ref().is_some_and(Body::has_call)
+            || matches!(&self.phase, Phase::Harmony(it) if it.calls > 0);
         let is_unfinished = self.has_grammar && matches!(self.phase, Phase::Reasoning);
         let has_begun = self.body.as_ref().is_none_or(|it| it.has_grammar);
         match (&self.constraint, end) {
             (_, End::Length) => Ok(()),
-            (_, End::Stop) | (None, _) if is_unfinished => {
-                Err(Error::new("it ends in its reasoning"))
-            }
+            (_, End::Stop) if is_unfinished => Err(Error::new("it ends in its reasoning")),
             // If that grammar never began, the body has judged what came in its place.
-            (None, _) | (Some((Constraint::Grammar, _)), End::Stop) => Ok(()),
+            (None, _) | (Some((Constraint::Grammar, _)), _) => Ok(()),
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
             (Some((constraint, content)), End::Stop) => constraint.check(content, has_begun),
             // The engine knows nothing of `stop`. But it has held JSON that is whole.
-            (Some((constraint, content)), End::StopString(_)) => constraint
-                .check(content, has_begun && matches!(constraint, Constraint::Schema(_)))
+            (Some((constraint @ Constraint::Schema(_), content)), _) => constraint
+                .check(content, has_begun)
                 .map_err(|why| Error::new(format!("`stop` has ended it, and {why}"))),
+            // Any other text may be cut short, as the client has asked.
+            (Some(_), End::StopString(_)) => Ok(()),
         }
     }
 
@@ -260,21 +285,19 @@ impl Parser {
 
     fn read_end(&mut self, end: End, pieces: &mut Pieces) -> Result<(), Error> {
         // Where a call may be cut off, markup that has only begun is left to the body.
-        let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body { .. });
+        let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body);
         self.read(end != End::Length || !may_be_call, pieces)?;
+        if let Phase::Harmony(harmony) = &mut self.phase {
+            return harmony.end_message(end, self.position, pieces);
+        }
         if let Phase::Draft(draft) = &mut self.phase {
             let is_secret = self.is_reasoning_secret && !draft.follows_reasoning;
             match end {
                 End::Length if draft.follows_reasoning || is_secret => self.end_reasoning(pieces),
-                End::StopString(_) if is_secret && draft.tag_length > 0 => {
-                    self.end_reasoning(pieces);
-                }
-                End::StopString(_) if is_secret => {
-                    return Err(Error::new("`stop` has ended text that may be hidden reasoning"));
-                }
+                End::StopString(_) if is_secret => self.end_reasoning(pieces),
                 _ => {
                     let draft = mem::take(draft);
-                    return self.finish_draft(draft, end, pieces);
+                    return self.finish_draft(&draft, end, pieces);
                 }
             }
         }
@@ -284,14 +307,15 @@ impl Parser {
     }
 
     /// Reads a draft as the body, since the answer has ended before its reasoning did.
-    fn finish_draft(&mut self, draft: Draft, end: End, pieces: &mut Pieces) -> Result<(), Error> {
+    fn finish_draft(&mut self, draft: &Draft, end: End, pieces: &mut Pieces) -> Result<(), Error> {
         self.begin_body_with_no_tag(false);
         // The end of the reasoning might yet have come, so a call in it might be a draft.
         self.body.take_if(|_| end == End::Length);
         self.position -= draft.text.len();
         let (mut found, start, mut read) = (Vec::new(), self.position, 0);
+        self.rereading = Offsets::default();
         self.rereading.push(0, start);
-        for special in draft.specials {
+        for special in &draft.specials {
             let (name, before) = (special.start - start..special.end - start, self.position);
             self.push(&draft.text[read..name.start], &mut found)?;
             self.push_special(&draft.text[name.clone()], &mut found)?;
@@ -302,11 +326,17 @@ impl Parser {
         self.push(&draft.text[read..], &mut found)?;
         self.read_end(end, &mut Pieces(&mut found))?;
         // A model that had begun to reason, or wrote on after a call, may still have been reasoning when it was stopped.
-        let mut after_call = found.iter().skip_while(|it| **it != Piece::CallEnd);
+        let mut after_call =
+            found.iter().skip_while(|it| !matches!(it, Piece::CallEnd | Piece::BrokenCall(_)));
         if matches!(end, End::StopString(_))
             && after_call.any(|it| draft.follows_reasoning || matches!(it, Piece::Content(_)))
         {
-            return Err(Error::new("`stop` has ended its reasoning, whose call may be a draft"));
+            if draft.follows_reasoning {
+                pieces.push(Piece::Reasoning(draft.text.clone()));
+                return Ok(());
+            }
+            self.position = start + draft.text.len();
+            return self.finish_draft(draft, End::Length, pieces);
         }
         found.into_iter().for_each(|it| pieces.push(it));
         Ok(())
@@ -315,13 +345,13 @@ impl Parser {
     /// The engine still waits for that tag, unless it was told that the answer begins in its body.
     fn begin_body_with_no_tag(&mut self, may_have_tag: bool) {
         let is_awaited = self.reasoning.is_some_and(|it| it.begins_in != BeginsIn::Body);
-        self.phase = Phase::Body { is_in_doubt: is_awaited && may_have_tag };
+        self.phase = Phase::Body;
         let has_grammar = !is_awaited || (may_have_tag && self.opens_with_call);
         self.body.iter_mut().for_each(|body| body.has_grammar = has_grammar);
     }
 
-    fn is_in_call(&self) -> bool {
-        self.body.as_ref().is_some_and(Body::is_in_call)
+    fn is_tagged(&self) -> bool {
+        self.reasoning.is_some_and(|it| it.format.opening == Opening::Tag)
     }
 
     fn read(&mut self, is_all: bool, pieces: &mut Pieces) -> Result<(), Error> {
@@ -335,48 +365,56 @@ impl Parser {
         Ok(())
     }
 
-    /// Returns how much it has read, or `None` if it must wait for more.
-    fn step(&mut self, text: Text, pieces: &mut Pieces) -> Result<Option<usize>, Error> {
+    fn step(&mut self, text: Text, pieces: &mut Pieces) -> Step {
         let end = self.reasoning.filter(|it| !it.ends_at_token).map(|it| it.format.end);
-        match self.phase {
-            Phase::Start => Ok(self.read_start(text)),
+        match &mut self.phase {
+            Phase::Start => Ok(self.read_start(text, end)),
             Phase::Reasoning | Phase::Draft(_) => Ok(self.read_reasoning(text, end, pieces)),
-            Phase::Body { is_in_doubt } => {
-                let end = end.filter(|_| is_in_doubt && !self.is_in_call());
-                if let (_, Match::Yes { .. }) = text.begins_with_any(end) {
-                    return Err(second_end());
+            Phase::Harmony(harmony) => {
+                harmony.push(text, pieces);
+                Ok(Some(text.rest.len()).filter(|&it| it > 0))
+            }
+            Phase::Body => {
+                if let Some(body) = &mut self.body {
+                    return body.step(text, self.wrappers, pieces);
                 }
-                let Some(body) = &mut self.body else {
-                    let length = text.plain_length(end.into_iter());
-                    self.offsets.push(text.at, length);
-                    pieces.push(Piece::Content(text.rest[..length].to_owned()));
-                    return Ok((length > 0).then_some(length));
-                };
-                body.step(text, end, pieces)
+                let wrappers = self.wrappers.iter().copied();
+                if let (_, Match::Yes { length, .. }) = text.begins_with_any(wrappers.clone()) {
+                    return Ok(Some(length));
+                }
+                let length = text.plain_length(wrappers);
+                self.offsets.push(text.at, length);
+                pieces.push(Piece::Content(text.rest[..length].to_owned()));
+                Ok((length > 0).then_some(length))
             }
         }
     }
 
     fn openers(&self) -> impl Iterator<Item = &'static str> + Clone + use<> {
-        let format = self.body.as_ref().map(Body::format);
-        // Those of plain JSON are too common in reasoning, and their grammar waits for its end.
-        format.into_iter().flat_map(|it| it.openers).copied().filter(|it| it.starts_with('<'))
+        self.body.as_ref().map(|it| it.format().own_openers()).into_iter().flatten()
     }
 
-    fn read_start(&mut self, text: Text) -> Option<usize> {
+    fn read_start(&mut self, text: Text, end: Option<&'static str>) -> Option<usize> {
         let Reasoning { format, begins_in, .. } = self.reasoning?;
-        let mut tags = [format.start].into_iter().chain(self.openers()).enumerate();
-        let verdict = tags.find_map(|(index, it)| {
-            Some((index, text.begins_with_all(&["~", it]))).filter(|it| it.1 != Match::No)
+        // Such a model may show by the end alone that it will not reason.
+        let (is_tagged, end) = (self.is_tagged(), end.filter(|_| self.is_tagged()));
+        let mut tags = [format.start].into_iter().chain(end).chain(self.openers());
+        let verdict = tags.find_map(|it| {
+            Some((it, text.begins_with_all(&["~", it]))).filter(|it| it.1 != Match::No)
         });
         let draft = |tag_length| Phase::Draft(Draft { tag_length, ..Draft::default() });
         let length;
         (self.phase, length) = match (verdict, begins_in) {
             (Some((_, Match::Maybe)), _) => return None,
-            (Some((0, Match::Yes { length, .. })), BeginsIn::Body) => (draft(length), 0),
-            (Some((0, Match::Yes { length, .. })), _) => (Phase::Reasoning, length),
+            (Some((tag, Match::Yes { length, .. })), _) if tag == format.start => {
+                let may_be_quoted = begins_in == BeginsIn::Body && !is_tagged;
+                if may_be_quoted { (draft(length), 0) } else { (Phase::Reasoning, length) }
+            }
+            (Some((tag, Match::Yes { length, .. })), _) if tag == format.end => {
+                (Phase::Body, length)
+            }
             (_, BeginsIn::OpenReasoning) | (None, BeginsIn::Reasoning) => (Phase::Reasoning, 0),
-            (None, BeginsIn::Either) => (draft(0), 0),
+            (None, BeginsIn::Either) if !is_tagged => (draft(0), 0),
             _ => {
                 self.begin_body_with_no_tag(true);
                 return Some(0);
@@ -412,16 +450,8 @@ impl Parser {
     }
 
     fn end_reasoning(&mut self, pieces: &mut Pieces) {
-        let next = Phase::Body { is_in_doubt: !self.has_grammar };
-        if let Phase::Draft(draft) = mem::replace(&mut self.phase, next) {
-            let text = Text { rest: &draft.text[draft.tag_length..], at: 0, is_all: true };
-            let has_opened = text.plain_length(self.openers()) < text.rest.len();
-            self.body.iter_mut().for_each(|body| body.has_opened = has_opened);
-            pieces.push(Piece::Reasoning(text.rest.to_owned()));
+        if let Phase::Draft(draft) = mem::replace(&mut self.phase, Phase::Body) {
+            pieces.push(Piece::Reasoning(draft.text[draft.tag_length..].to_owned()));
         }
     }
-}
-
-fn second_end() -> Error {
-    Error::new("it has the tag that ends its reasoning twice, so either may be a quotation")
 }

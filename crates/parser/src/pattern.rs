@@ -1,7 +1,8 @@
 //! Matches a format's markup against text that may not all be there yet.
 //!
-//! A pattern is literal text, except that `~` is any run of whitespace and `@` is a name. A name
-//! runs up to the pattern's next character, a `<` or a line's end.
+//! A pattern is literal text, except that `~` is any run of whitespace and `@` is a name. That
+//! runs up to the pattern's next character, a `<` or a line's end. `$` is a [plain](is_plain) name,
+//! `#` is a number, and `?` is one letter or digit.
 
 /// No match is longer. So little text waits for a verdict, and little is read twice.
 const MATCH_BYTES_MAX: usize = 1024;
@@ -59,9 +60,19 @@ impl<'a> Text<'a> {
                     |it| it == '<' || it == '\n' || Some(it) == next.filter(|&it| it != '~');
                 let Some(length) = rest.find(is_end) else { return too_short };
                 (name, rest) = rest.split_at(length);
+            } else if character == '$' || character == '#' {
+                let belongs = if character == '$' { is_plain } else { char::is_numeric };
+                match rest.find(|it| !belongs(it)) {
+                    None => return too_short,
+                    Some(0) => return Match::No,
+                    Some(length) if character == '$' => (name, rest) = rest.split_at(length),
+                    Some(length) => rest = &rest[length..],
+                }
             } else if rest.is_empty() {
                 return too_short;
-            } else if let Some(after) = rest.strip_prefix(character) {
+            } else if let Some(after) = rest.strip_prefix(|it: char| {
+                if character == '?' { it.is_alphanumeric() } else { it == character }
+            }) {
                 rest = after;
             } else {
                 return Match::No;
@@ -92,5 +103,10 @@ impl<'a> Text<'a> {
 
 /// The literal text that a pattern begins with.
 pub(crate) fn lead(pattern: &str) -> &str {
-    &pattern[..pattern.find(['~', '@']).unwrap_or(pattern.len())]
+    &pattern[..pattern.find(['~', '@', '$', '#', '?']).unwrap_or(pattern.len())]
+}
+
+/// Whether any tool's name might have it.
+pub(crate) fn is_plain(character: char) -> bool {
+    character.is_alphanumeric() || "_-.:/".contains(character)
 }

@@ -16,6 +16,9 @@ pub enum Piece {
     Arguments(String),
     /// The open call has passed its checks. One that the answer's limit cuts off has no end.
     CallEnd,
+    /// The open call could not be read, and its arguments were text that may be no JSON. This is all of
+    /// it, as the model wrote it.
+    BrokenCall(String),
 }
 
 /// Why an answer has no more text.
@@ -29,16 +32,23 @@ pub enum End<'a> {
     Length,
 }
 
-/// Why an answer cannot be given to its client.
+/// Why a call cannot be read, or why an answer breaks its schema.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Error(String);
 
 /// The caller's list of pieces. Text joins the last one, if that is of its kind.
 pub(crate) struct Pieces<'a>(pub(crate) &'a mut Vec<Piece>);
 
+/// How much text a step has read, or `None` if it must wait for more.
+pub(crate) type Step = Result<Option<usize>, Error>;
+
 impl Error {
     pub(crate) fn new(why: impl Into<String>) -> Self {
         Self(why.into())
+    }
+
+    pub(crate) fn misshapen() -> Self {
+        Self::new("a call is not in its model's format")
     }
 }
 

@@ -25,6 +25,11 @@ impl Python {
         &self.held
     }
 
+    /// Whether it is in no string and no word.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.quote.is_none() && self.held.is_empty()
+    }
+
     pub(crate) fn rewrite(&mut self, text: &str) -> String {
         let mut json = String::new();
         for character in text.chars() {

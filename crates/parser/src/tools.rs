@@ -7,6 +7,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::formats::CallFormat;
+use crate::pattern::is_plain;
 use crate::pieces::Error;
 
 /// A schema that has been read as a tree takes about this many times the size of its text.
@@ -19,6 +20,8 @@ pub struct Tools {
     pub allows_parallel_calls: bool,
     /// By name. Of several with one name, a call may be any one's.
     pub offered: BTreeMap<String, Vec<Tool>>,
+    /// A plain name that is not offered is passed on, so that the client can tell its model.
+    pub allows_other_names: bool,
 }
 
 /// A request's `tool_choice`.
@@ -33,13 +36,30 @@ pub enum Choice {
 pub struct Tool {
     parameters: Option<Box<RawValue>>,
     pub(crate) is_strict: bool,
+    pub kind: ToolKind,
     /// Few of a request's tools are called, so each is read only then.
     schema: OnceLock<Option<Value>>,
 }
 
+/// What a tool is to its client. To a model it is a function.
+#[derive(Clone, Default)]
+pub struct ToolKind {
+    /// Its name for the model begins with this, and two underscores.
+    pub namespace: Option<String>,
+    /// It takes free text, which the model writes as the argument `input`.
+    pub is_custom: bool,
+}
+
+impl ToolKind {
+    /// The name that its client gave it, from the one that a model sees.
+    pub fn own_name<'a>(&self, name: &'a str) -> &'a str {
+        &name[self.namespace.as_ref().map_or(0, |it| it.len() + "__".len())..]
+    }
+}
+
 impl Tool {
     pub fn new(parameters: Option<Box<RawValue>>, is_strict: bool) -> Self {
-        Self { parameters, is_strict, schema: OnceLock::new() }
+        Self { parameters, is_strict, kind: ToolKind::default(), schema: OnceLock::new() }
     }
 
     pub(crate) fn schema(&self) -> Result<&Value, Error> {
@@ -53,6 +73,12 @@ impl Tool {
 }
 
 impl Tools {
+    /// The model may call any of them, or none.
+    pub fn new(format: &'static CallFormat, offered: BTreeMap<String, Vec<Tool>>) -> Self {
+        let choice = Choice::Auto;
+        Self { format, choice, allows_parallel_calls: true, offered, allows_other_names: true }
+    }
+
     /// Roughly, if all are called.
     pub fn bytes_held(&self) -> usize {
         let tools = self.offered.values().flatten();
@@ -67,22 +93,21 @@ impl Tools {
         self.offered.get(name).map_or(&[], Vec::as_slice)
     }
 
-    /// Checks that the request allows a call of that name, after so many others.
-    pub(crate) fn admit(&self, name: &str, calls_before: usize) -> Result<(), Error> {
-        // A client can tell a model that it has no tool of such a name.
-        let is_plain = |it: char| it.is_alphanumeric() || "_-.:/".contains(it);
-        if self.named(name).is_empty() && (name.is_empty() || !name.chars().all(is_plain)) {
-            Err(Error::new("a call has no tool's name"))
-        } else if matches!(&self.choice, Choice::Named(chosen) if chosen != name) {
-            Err(Error::new(format!("it calls `{name:.64}`, and `tool_choice` names another tool")))
-        } else if self.choice == Choice::Required && self.named(name).is_empty() {
-            Err(Error::new(format!(
-                "it calls `{name:.64}`, and `tool_choice` demands a listed tool"
-            )))
-        } else if calls_before > 0 && !self.allows_parallel_calls {
-            Err(Error::new("it has several calls, and `parallel_tool_calls` is false"))
-        } else {
-            Ok(())
-        }
+    pub(crate) fn is_strict(&self, name: &str) -> bool {
+        self.offered.get(name).is_some_and(|it| it.iter().all(|it| it.is_strict))
+    }
+
+    /// Whether the request allows a call of that name, after so many others.
+    pub(crate) fn allow(&self, name: &str, calls_before: usize) -> bool {
+        let is_offered = !self.named(name).is_empty();
+        let is_wanted = match &self.choice {
+            Choice::Auto => {
+                is_offered
+                    || (self.allows_other_names && !name.is_empty() && name.chars().all(is_plain))
+            }
+            Choice::Required => is_offered,
+            Choice::Named(chosen) => chosen == name,
+        };
+        is_wanted && (calls_before == 0 || self.allows_parallel_calls)
     }
 }

@@ -3,7 +3,7 @@
 mod answers;
 mod models;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use baton_parser::*;
@@ -14,7 +14,9 @@ use serde::de::{MapAccess, Visitor};
 use serde_json::value::{RawValue, to_raw_value};
 
 use self::answers::{Answer, Author, TOOLS};
-use self::models::{Call, Part, TEMPLATES, Template, Value, reasoning_tags};
+use self::models::{
+    Call, OLD_MISTRAL, Part, Style, TEMPLATES, Template, Tree, Value, reasoning_tags,
+};
 
 const SEEDS: u64 = 1500;
 
@@ -27,63 +29,111 @@ struct Case {
     text: String,
     seed: u64,
     random: StdRng,
+    /// The latest parser met a mistake.
+    has_mistake: bool,
 }
 
 fn cases(has_quotes: bool) -> impl Iterator<Item = Case> {
-    let reasoners = Vec::from_iter(REASONING_FORMATS.iter().flat_map(|it| it.names).copied());
+    let common = REASONING_FORMATS.iter().filter(|it| it.opening == Opening::Optional);
+    let reasoners = Vec::from_iter(common.flat_map(|it| it.names).copied());
     let names = TEMPLATES.iter().flat_map(|it| it.names.iter().map(move |&name| (name, it)));
     let seeds = names.flat_map(|it| (0..SEEDS).map(move |seed| (it, seed)));
+    let mut known_quotes = BTreeMap::new();
     seeds.map(move |((name, template), seed)| {
-        let reasoning_name = reasoners[seed as usize % reasoners.len()];
+        let reasoning_name =
+            template.reasoner.unwrap_or(reasoners[seed as usize % reasoners.len()]);
         let tags @ [start, end] = reasoning_tags(reasoning_name);
-        let quotes = if has_quotes { answers::quotes(template, tags) } else { Vec::new() };
+        // Harmony's markup is special tokens alone, so its text cannot quote any.
+        let is_harmony = name == "openai";
+        let quotes = known_quotes.entry((name, template.call, start)).or_insert_with(|| {
+            if has_quotes && !is_harmony { answers::quotes(template, tags) } else { Vec::new() }
+        });
         let mut author = Author { random: StdRng::seed_from_u64(seed), template, quotes };
         let answer = author.answer();
         // The prompt may have opened the reasoning.
-        let is_opened = author.random.random() && !answer.reasoning.trim_start().starts_with('<');
-        let start = if is_opened { "" } else { start };
+        let is_opened =
+            author.random.random() && !answer.reasoning.trim_start().starts_with(['<', '[']);
+        let start = if is_opened && !is_harmony { "" } else { start };
         let text = format!("{start}{}{end}{}", answer.reasoning, template.write(&answer.parts));
-        Case { name, template, reasoning_name, answer, text, seed, random: author.random }
+        Case {
+            name,
+            template,
+            reasoning_name,
+            answer,
+            text,
+            seed,
+            random: author.random,
+            has_mistake: false,
+        }
     })
 }
 
 impl Case {
     /// Parses `text` whole, and in random chunks, which must come to the same.
     fn parse(&mut self, text: &str, end: End) -> Result<Vec<Piece>, Error> {
-        let whole = self.parse_in_chunks(text, end, usize::MAX / 2);
+        let whole = self.parse_in_chunks([text], end);
         for bytes_max in [1, 12] {
-            let chunked = self.parse_in_chunks(text, end, bytes_max);
+            let (mut chunks, mut rest) = (Vec::new(), text);
+            while !rest.is_empty() {
+                let length = rest.ceil_char_boundary(self.random.random_range(1..=bytes_max));
+                chunks.push(&rest[..length]);
+                rest = &rest[length..];
+            }
+            let chunked = self.parse_in_chunks(chunks, end);
             assert_eq!(chunked.as_ref().ok(), whole.as_ref().ok(), "{self}\n{text:?}");
         }
         whole
     }
 
-    fn parse_in_chunks(
+    fn parse_in_chunks<'a>(
         &mut self,
-        mut text: &str,
+        chunks: impl IntoIterator<Item = &'a str>,
         end: End,
-        bytes_max: usize,
     ) -> Result<Vec<Piece>, Error> {
         let schema = to_raw_value(&answers::schema()).unwrap();
-        let tools = Tools {
-            format: CallFormat::named(self.name).unwrap(),
-            choice: Choice::Auto,
-            allows_parallel_calls: true,
-            offered: TOOLS
-                .map(|it| (it.into(), vec![Tool::new(Some(schema.clone()), false)]))
-                .into(),
-        };
+        let offered = TOOLS.map(|it| (it.into(), vec![Tool::new(Some(schema.clone()), false)]));
+        let format = CallFormat::named(self.name).unwrap_or(&CallFormat::MISTRAL_LIST);
+        let tools = Some(Tools::new(format, offered.into()));
         let format = ReasoningFormat::named(self.reasoning_name).unwrap();
         let reasoning =
             Some(Reasoning { format, begins_in: BeginsIn::Reasoning, ends_at_token: false });
-        let mut parser = Parser::new(Setup { reasoning, tools: Some(tools), ..Setup::default() });
-        let mut pieces = Vec::new();
-        while !text.is_empty() {
-            let length = text.ceil_char_boundary(self.random.random_range(1..=bytes_max));
-            parser.push(&text[..length], &mut pieces)?;
-            text = &text[length..];
+        let mut parser = Parser::new(Setup { reasoning, tools, ..Setup::default() });
+        let chunks = Vec::from_iter(chunks);
+        let (text, mut pieces, mut at, mut cut) = (chunks.concat(), Vec::new(), 0, 0);
+        let special_at = |at: usize| {
+            self.template
+                .special_tokens
+                .iter()
+                .find(|it| text.as_bytes()[at..].starts_with(it.as_bytes()))
+        };
+        // A special token comes whole, wherever the chunks were cut.
+        for chunk in chunks {
+            cut += chunk.len();
+            while at < cut {
+                let start = (at..cut).find(|&it| special_at(it).is_some()).unwrap_or(cut);
+                parser.push(&text[at..start], &mut pieces)?;
+                let special = special_at(start).filter(|_| start < cut);
+                special.iter().try_for_each(|it| parser.push_special(it, &mut pieces))?;
+                at = start + special.map_or(0, |it| it.len());
+            }
         }
-        parser.finish(end, &mut pieces).map(|()| pieces)
+        parser.finish(end, &mut pieces)?;
+        self.has_mistake = parser.has_given_up();
+        Ok(pieces)
+    }
+
+    /// As a client puts them together. A call that has no end is left out.
+    fn assemble(&self, pieces: &[Piece]) -> Answer {
+        let mut answer = assemble(pieces);
+        for part in answer.parts.iter_mut().filter(|_| !self.template.keeps_json()) {
+            let Part::Call(call) = part else { continue };
+            for (_, value) in &mut call.arguments {
+                if let Value::Json(json) = value {
+                    *json = Tree::of(json).write(Style::Json);
+                }
+            }
+        }
+        answer
     }
 
     fn some_place(&mut self) -> usize {
@@ -97,6 +147,7 @@ impl Case {
         let wrappers = start.split_inclusive('>').chain(end.split_inclusive('>'));
         let optional =
             wrappers.filter(|it| it.ends_with("tool_call>")).chain(self.template.section);
+        let optional = optional.chain(self.template.content).chain([self.template.between_calls]);
         let outline = |answer: &Answer| {
             let text = format!("{}\0{}", answer.reasoning, self.template.write(&answer.parts));
             let text = optional.clone().fold(text, |text, tag| text.replace(tag.trim(), ""));
@@ -117,7 +168,6 @@ impl fmt::Display for Case {
     }
 }
 
-/// As a client puts them together. A call that has no end is left out.
 fn assemble(pieces: &[Piece]) -> Answer {
     let mut answer = Answer { reasoning: String::new(), parts: Vec::new() };
     for (index, piece) in pieces.iter().enumerate() {
@@ -163,7 +213,8 @@ impl<'de> Visitor<'de> for InOrder {
 
 #[test]
 fn every_listed_format_has_a_template_here() {
-    let listed = BTreeSet::from_iter(CALL_FORMATS.iter().flat_map(|it| it.names));
+    let listed = CALL_FORMATS.iter().flat_map(|it| it.names).chain([&OLD_MISTRAL]);
+    let listed = BTreeSet::from_iter(listed);
     assert_eq!(listed, TEMPLATES.iter().flat_map(|it| it.names).collect());
 }
 
@@ -171,26 +222,71 @@ fn every_listed_format_has_a_template_here() {
 fn an_ordinary_answer_arrives_exactly() {
     for mut case in cases(false) {
         let pieces = case.parse(&case.text.clone(), End::Stop);
-        assert_eq!(pieces.map(|it| assemble(&it)).as_ref(), Ok(&case.answer), "{case}");
+        assert_eq!(pieces.map(|it| case.assemble(&it)).as_ref(), Ok(&case.answer), "{case}");
     }
 }
 
 #[test]
-fn an_answer_that_quotes_its_formats_tags_arrives_exactly_or_is_an_error() {
+fn an_answer_arrives_exactly_wherever_it_is_split() {
+    for mut case in cases(false).filter(|it| it.seed < 12) {
+        let text = case.text.clone();
+        for (at, _) in text.char_indices() {
+            let pieces = case.parse_in_chunks([&text[..at], &text[at..]], End::Stop).unwrap();
+            assert_eq!(case.assemble(&pieces), case.answer, "at {at} of {case}");
+        }
+    }
+}
+
+#[test]
+fn an_answer_that_quotes_its_formats_tags_arrives_exactly_or_as_it_was_written() {
     let (mut exact, mut twins) = (0, 0);
     for mut case in cases(true) {
-        let Ok(pieces) = case.parse(&case.text.clone(), End::Stop) else { continue };
-        let answer = assemble(&pieces);
-        assert!(answer == case.answer || case.is_twin(&answer), "{case}\n{answer:?}");
+        let pieces = case.parse(&case.text.clone(), End::Stop).unwrap();
+        // The first such tag ends the reasoning.
+        if case.answer.reasoning.contains(reasoning_tags(case.reasoning_name)[1]) {
+            continue;
+        } else if case.has_mistake {
+            assert_is_as_written(&case.text, &pieces);
+            continue;
+        }
+        let answer = case.assemble(&pieces);
+        assert!(
+            answer == case.answer || case.is_twin(&answer),
+            "{case}\n{answer:?}\n{:?}",
+            case.answer
+        );
         *(if answer == case.answer { &mut exact } else { &mut twins }) += 1;
     }
     assert!(exact > 10 * twins && twins > 0, "{exact} were exact, and {twins} had twins");
+}
+
+/// A broken call's arguments are the model's own text, or else are no JSON and end with that text.
+fn assert_is_as_written(text: &str, pieces: &[Piece]) {
+    let is_right = match pieces {
+        [.., Piece::Arguments(json), Piece::BrokenCall(written)] => {
+            let is_no_json = serde_json::from_str::<&RawValue>(json).is_err();
+            text.ends_with(written)
+                && (written.contains(json) || (is_no_json && json.ends_with(written)))
+        }
+        [.., Piece::BrokenCall(written)] => text.ends_with(written),
+        // It may follow other content, with markup between them.
+        [.., Piece::Content(written)] => {
+            written.match_indices(['<', '[', '{', ']']).any(|it| text.ends_with(&written[it.0..]))
+                || text.ends_with(written)
+        }
+        _ => false,
+    };
+    assert!(is_right, "{text:?}\n{pieces:?}");
 }
 
 #[test]
 fn an_answer_that_is_cut_off_has_only_true_calls_and_no_other_that_could_be_run() {
     for mut case in cases(false) {
         let (text, length) = (case.text.clone(), case.some_place());
+        // No limit cuts a token in two.
+        let mut tokens = case.template.special_tokens.iter().flat_map(|it| text.match_indices(it));
+        let length =
+            tokens.find(|it| (it.0..it.0 + it.1.len()).contains(&length)).map_or(length, |it| it.0);
         let whole = case.parse(&text, End::Stop).unwrap();
         let cut = case.parse(&text[..length], End::Length).unwrap();
         let of_calls = |it: &&Piece| !matches!(it, Piece::Reasoning(_) | Piece::Content(_));
@@ -209,7 +305,6 @@ fn an_answer_that_is_cut_off_has_only_true_calls_and_no_other_that_could_be_run(
 
 #[test]
 fn no_word_vanishes_from_an_answer_that_is_damaged_anywhere() {
-    let mut served = 0;
     for mut case in cases(true) {
         let (from, place) = (case.some_place(), case.some_place());
         let to = case.text.ceil_char_boundary(from + case.random.random_range(0..20));
@@ -221,11 +316,12 @@ fn no_word_vanishes_from_an_answer_that_is_damaged_anywhere() {
         for (end, length) in
             [(End::Stop, text.len()), (End::Length, text.find("walnut").unwrap() + 6)]
         {
-            let Ok(pieces) = case.parse(&text[..length], end) else { continue };
+            let pieces = case.parse(&text[..length], end).unwrap();
+            if case.has_mistake && end == End::Stop {
+                assert_is_as_written(&text, &pieces);
+            }
             assert!(format!("{pieces:?}").contains("walnut"), "{case}\n{text:?}\n{pieces:?}");
             assemble(&pieces);
-            served += 1;
         }
     }
-    assert!(served > SEEDS);
 }

@@ -1,5 +1,6 @@
 //! Responses and Anthropic messages with reasoning and calls, from tokens that are cut anywhere.
 
+use baton_parser::ToolKind;
 use baton_protocol::Finish;
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -111,13 +112,50 @@ fn a_response_has_an_item_for_its_reasoning_its_text_and_each_call() {
 }
 
 #[test]
-fn no_event_closes_a_call_that_fails_or_is_cut_off() {
+fn a_call_in_a_response_is_of_its_tools_kind() {
+    let call = |arguments: &str, kind, length| {
+        let text = format!(
+            r#"</think><tool_call>{{"name": "n__w", "arguments": {arguments}}}</tool_call>"#
+        );
+        let mut case = case(RESPONSES, &text, &[length]);
+        (case.calls, case.tool, case.kind) = ("hermes", "n__w", kind);
+        (case.events(None, 1), whole(&case)["output"][0].take())
+    };
+    let (_, item) = call("{}", ToolKind { namespace: Some("n".into()), is_custom: false }, 3);
+    assert_eq!([&item["type"], &item["namespace"], &item["name"]], ["function_call", "n", "w"]);
+
+    for length in 1..12 {
+        for (arguments, input) in [
+            (r#"{ "input": "a\n\"é\u00e9\ud83e\udd80\\"}"#, "a\n\"éé🦀\\"),
+            (r#"{"patch": "a"}"#, r#"{"patch": "a"}"#),
+        ] {
+            let (events, item) =
+                call(arguments, ToolKind { namespace: None, is_custom: true }, length);
+            let kinds =
+                "output_item.added custom_tool_call_input.delta custom_tool_call_input.done";
+            assert_eq!(
+                outline(&events),
+                format!("created in_progress {kinds} output_item.done completed")
+            );
+            assert_eq!(texts(&events), [input]);
+            assert_eq!(
+                [&item["type"], &item["name"], &item["input"]],
+                ["custom_tool_call", "n__w", input]
+            );
+        }
+    }
+}
+
+#[test]
+fn no_event_closes_a_strict_call_that_fails_or_a_call_that_is_cut_off() {
     let response = "created in_progress output_item.added function_call_arguments.delta";
     let message = "message_start content_block_start content_block_delta";
     for (dialect, start, end) in
         [(RESPONSES, response, "incomplete"), (MESSAGES, message, "message_delta message_stop")]
     {
-        let events = case(dialect, &format!("</think>{CALL}b</parameter>"), &[3]).events(None, 1);
+        let mut strict = case(dialect, &format!("</think>{CALL}b</parameter>"), &[3]);
+        strict.is_strict = true;
+        let events = strict.events(None, 1);
         assert_eq!(outline(&events), format!("{start} error"));
         assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_answer");
 

@@ -17,7 +17,7 @@ use crate::Model;
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Choices, Envelope, Events, MessageWriter, Place};
 use crate::limits::Lease;
-use crate::vllm::{Mark, Marks, Plan, Thinking};
+use crate::vllm::{Mark, Marks, Plan};
 
 /// One write covers no more tokens, whether or not they make events. That takes under a millisecond.
 const TOKENS_PER_WRITE_MAX: usize = 1024;
@@ -43,7 +43,8 @@ pub(super) struct Parsing {
     /// `None` if the answer has no log-probabilities.
     spans: Option<TokenSpans>,
     hides_reasoning: bool,
-    thinking: Option<Thinking>,
+    /// That of a call's id, if its model's template demands one.
+    id_length: Option<usize>,
     writer: Box<dyn MessageWriter>,
     calls: usize,
     /// The latest piece is the start of a call.
@@ -82,11 +83,11 @@ impl Parsing {
         Self {
             shared,
             choice,
+            id_length: plan.setup.tools.as_ref().and_then(|it| it.format.id_length),
             parser: Parser::new(plan.setup),
             marks: plan.marks,
             spans: plan.logprobs.map(|_| TokenSpans::default()),
             hides_reasoning: plan.hides_reasoning,
-            thinking: plan.thinking,
             writer,
             calls: 0,
             awaits_arguments: false,
@@ -188,9 +189,6 @@ impl Parsing {
             };
             self.events = 0;
             self.tokens_read += 1;
-            if let Some(thinking) = &mut self.thinking {
-                thinking.count(token, &*output.model.vocabulary, &self.marks);
-            }
             self.parse(&[token], None, choices, output)?;
         }
         Ok(taken)
@@ -242,7 +240,6 @@ impl Parsing {
             parsed = self.parser.finish(end, &mut pieces);
         }
         if pieces.iter().any(|it| matches!(it, Piece::Reasoning(_))) {
-            self.thinking.iter().filter(|_| end.is_none()).try_for_each(Thinking::check)?;
             self.reasoning_tokens = self.tokens_read;
         }
         let mut events = self.events(choices, output);
@@ -258,7 +255,9 @@ impl Parsing {
             match &mut piece {
                 Piece::Reasoning(_) if self.hides_reasoning => continue,
                 Piece::CallStart { id, .. } => {
-                    id.get_or_insert_with(|| events.envelope.call_id(self.choice, self.calls));
+                    id.get_or_insert_with(|| {
+                        events.envelope.call_id(self.choice, self.calls, self.id_length)
+                    });
                     self.calls += 1;
                 }
                 _ => {}

@@ -1,6 +1,8 @@
 //! Chats with reasoning and calls, from tokens that are cut anywhere.
 
-use baton_parser::{BeginsIn, CallFormat, Choice, Reasoning, ReasoningFormat, Setup, Tools};
+use baton_parser::{
+    BeginsIn, CallFormat, Reasoning, ReasoningFormat, Setup, Tool, ToolKind, Tools,
+};
 use baton_protocol::{BodyDigest, Finish, Logprob, Logprobs, RequestKey, RequestName};
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -17,10 +19,13 @@ const MARKED: [&str; 3] = ["</think>", "<tool_call>", "<|end|>"];
 pub(super) const CALL: &str = "<tool_call>\n<function=w>\n<parameter=x>\n  é\"🦀<|end|>\n</parameter>\n</function>\n</tool_call>";
 pub(super) const ARGUMENTS: &str = r#"{"x": "  é\"🦀<|end|>"}"#;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(super) struct Case {
     pub(super) dialect: usize,
-    calls: &'static str,
+    pub(super) calls: &'static str,
+    pub(super) tool: &'static str,
+    pub(super) kind: ToolKind,
+    pub(super) is_strict: bool,
     vocabulary: Vec<Vec<u8>>,
     pub(super) log: Vec<TokenId>,
     pub(super) stop: Vec<String>,
@@ -52,6 +57,9 @@ impl Case {
         Self {
             dialect: 0,
             calls: "qwen3_coder",
+            tool: "w",
+            kind: ToolKind::default(),
+            is_strict: false,
             vocabulary,
             log,
             stop: Vec::new(),
@@ -67,12 +75,9 @@ impl Case {
         let reasoning =
             Some(Reasoning { format, begins_in: BeginsIn::Reasoning, ends_at_token: true });
         let format = CallFormat::named(self.calls).unwrap();
-        let tools = Some(Tools {
-            format,
-            choice: Choice::Auto,
-            allows_parallel_calls: true,
-            offered: [].into(),
-        });
+        let mut tool = Tool::new(None, self.is_strict);
+        tool.kind = self.kind.clone();
+        let tools = Some(Tools::new(format, [(self.tool.into(), vec![tool])].into()));
         let special_tokens = Arc::new([1, 2].map(|id| (id, MARKED[id as usize].into())).into());
         let logprobs =
             |top| WantedLogprobs { per_token: 2, top, special_tokens: Arc::clone(&special_tokens) };
@@ -83,7 +88,7 @@ impl Case {
             logprobs: self.top_logprobs.map(logprobs),
             marks: Marks { special_tokens, reasoning_end: Some(TokenId(0)) },
             hides_reasoning: self.hides_reasoning,
-            thinking: None,
+            thinking_budget: None,
         }
     }
 
@@ -209,8 +214,8 @@ fn a_whole_answer_has_the_same_message() {
 }
 
 #[test]
-fn a_call_that_fails_ends_its_stream_with_an_error_and_cannot_be_run() {
-    let case = Case::new(&format!("</think>{CALL}b</parameter>"), &[3]);
+fn a_strict_call_that_fails_ends_its_stream_with_an_error_and_cannot_be_run() {
+    let case = Case { is_strict: true, ..Case::new(&format!("</think>{CALL}b</parameter>"), &[3]) };
     let events = case.events(None, 1);
     assert_eq!(joined(&events, "tool_calls/0/function/arguments") + "}", ARGUMENTS);
     assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_answer");
@@ -271,12 +276,11 @@ fn a_stop_string_does_not_make_a_call_of_a_draft() {
     let arguments = |text: String| {
         let case = Case { stop: vec!["Stop".into()], ..Case::new(&text, &[2]) };
         let events = case.events(None, 1);
-        let has_failed = events[events.len() - 1]["error"].is_object();
-        (joined(&events, "tool_calls/0/function/arguments"), has_failed)
+        (joined(&events, "tool_calls/0/function/arguments"), joined(&events, "reasoning"))
     };
-    assert_eq!(arguments(format!("Hm{CALL}No. Stop")), (String::new(), true));
-    assert_eq!(arguments(format!("Hm{CALL}\nStop")), (String::new(), true));
-    assert_eq!(arguments(format!("Hm{CALL}Done.")), (ARGUMENTS.into(), false));
+    assert_eq!(arguments(format!("Hm{CALL}No. Stop")), (String::new(), format!("Hm{CALL}No. ")));
+    assert_eq!(arguments(format!("Hm{CALL}\nStop")), (String::new(), format!("Hm{CALL}\n")));
+    assert_eq!(arguments(format!("Hm{CALL}Done.")), (ARGUMENTS.into(), "Hm".into()));
 }
 
 #[test]
@@ -293,15 +297,53 @@ fn a_stop_string_ends_an_answer_after_its_call() {
     assert_eq!(joined(&events, "content"), "");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the client got an error")]
-    fn a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written() {
-        let call = "<tool_call>\n<function=w>\n<parameter x>\nParis\n</function>\n</tool_call>";
-        let body = Case::new(&format!("</think>{call}"), &[3]).respond(Framing::Whole, None, 100);
-        assert!(!body.contains("invalid_answer"), "the client got an error");
-        assert!(body.contains(r"<parameter x>\nParis"), "{body}");
+#[test]
+fn a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written() {
+    let tagged = "<tool_call>\n<function=w>\n<parameter x>\nParis\n</function>\n</tool_call>";
+    let quoted = r#"{"x": "echo "a""}"#;
+    let hermes = format!("<tool_call>\n{{\"name\": \"w\", \"arguments\": {quoted}}}\n</tool_call>");
+    for (calls, call, arguments) in
+        [("qwen3_coder", tagged, &*format!("{{\n{tagged}")), ("hermes", &hermes, quoted)]
+    {
+        let case = |dialect| Case { calls, dialect, ..Case::new(&format!("</think>{call}"), &[3]) };
+        let whole =
+            |dialect| case(dialect).respond(Framing::Whole, None, 9).parse::<Value>().unwrap();
+        assert_eq!(
+            whole(0)["choices"][0]["message"]["tool_calls"][0]["function"]["arguments"],
+            arguments
+        );
+        assert_eq!(whole(2)["output"][0]["arguments"], arguments);
+        assert_eq!(whole(3)["content"], json!([{"type": "text", "text": call}]));
+        assert_eq!(whole(3)["stop_reason"], "end_turn");
+        for (dialect, delta, (from_end, place, ending)) in [
+            (
+                0,
+                "/choices/0/delta/tool_calls/0/function/arguments",
+                (1, "/choices/0/finish_reason", "tool_calls"),
+            ),
+            (2, "/delta", (2, "/type", "response.output_item.done")),
+            (3, "/delta/partial_json", (3, "/type", "content_block_stop")),
+        ] {
+            let events = case(dialect).events(None, 1);
+            assert_eq!(
+                String::from_iter(events.iter().filter_map(|it| it.pointer(delta)?.as_str())),
+                arguments
+            );
+            assert_eq!(events[events.len() - from_end].pointer(place).unwrap(), ending);
+        }
     }
+}
+
+#[test]
+fn an_answer_may_mention_the_tag_that_ends_its_reasoning() {
+    let events = Case::new("Hm</think>Split it at </think>.", &[3]).events(None, 1);
+    assert_eq!(joined(&events, "content"), "Split it at </think>.");
+    assert_eq!(events[events.len() - 1]["choices"][0]["finish_reason"], "stop");
+}
+
+#[test]
+fn mistrals_calls_have_ids_that_its_template_takes() {
+    let case = Case::new(&format!("</think>{}", "[TOOL_CALLS]w[ARGS]{}".repeat(2)), &[3]);
+    let ids = joined(&Case { calls: "mistral", ..case }.events(None, 1), "tool_calls/0/id");
+    assert!(ids.len() == 18 && ids[..9] != ids[9..] && ids.chars().all(char::is_alphanumeric));
 }

@@ -1,7 +1,8 @@
 //! An answer as a list of blocks, which is how Anthropic's messages and OpenAI's responses give it.
 //!
 //! A block is a run of reasoning, a run of text, or one call. [`Blocks`] decides where each opens and
-//! closes, and a [`BlockFormat`] writes the events. A call is closed only once it has passed its checks.
+//! closes, and a [`BlockFormat`] writes the events. A call is closed only once it has passed its checks, or is
+//! known to be broken.
 
 use std::ops::Range;
 
@@ -21,6 +22,8 @@ pub(super) struct Block {
     pub(super) tokens: Range<usize>,
     /// False for a call that the answer's limit cut off.
     pub(super) is_closed: bool,
+    /// A call that could not be read, as the model wrote it.
+    pub(super) broken: Option<String>,
 }
 
 #[derive(PartialEq)]
@@ -36,8 +39,8 @@ pub(super) trait BlockFormat: Send + Sync {
     const REPEATS_TEXT: bool;
 
     fn begin(&self, events: &mut Events);
-    fn open(&self, block: &Block, events: &mut Events);
-    fn extend(&self, block: &Block, text: &str, tokens: Range<usize>, events: &mut Events);
+    fn open(&mut self, block: &Block, events: &mut Events);
+    fn extend(&mut self, block: &Block, text: &str, tokens: Range<usize>, events: &mut Events);
     /// `is_cut`: the answer's limit has ended this reasoning or text.
     fn close(&self, block: &Block, is_cut: bool, events: &mut Events);
     fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events);
@@ -72,6 +75,7 @@ impl<F: BlockFormat + 'static> Blocks<F> {
             text: String::new(),
             tokens: 0..0,
             is_closed: false,
+            broken: None,
         });
         if !events.is_whole() {
             self.format.open(&self.blocks[index], events);
@@ -128,6 +132,10 @@ impl<F: BlockFormat + 'static> MessageWriter for Blocks<F> {
             }
             Piece::Arguments(text) => self.extend(&text, events),
             Piece::CallEnd => self.close(false, events),
+            Piece::BrokenCall(written) => {
+                self.blocks.last_mut().expect("a call is open").broken = Some(written);
+                self.close(false, events);
+            }
         }
     }
 

@@ -50,7 +50,7 @@ impl ChatMessage {
                 json!({"index": index, "id": id, "type": "function", "function": function})
             }
             Piece::Arguments(text) => json!({"index": index, "function": {"arguments": text}}),
-            Piece::CallEnd => unreachable!("a chat has no event for that"),
+            Piece::CallEnd | Piece::BrokenCall(_) => unreachable!("a chat has no event for that"),
         };
         ("tool_calls", json!([call]))
     }
@@ -70,7 +70,7 @@ impl ChoiceFormat for ChatMessage {
                 self.calls.push(Call { id, name, arguments: String::new() });
             }
             (Piece::Arguments(text), Some(call)) => call.arguments += &text,
-            (Piece::Arguments(_) | Piece::CallEnd, _) => {}
+            (Piece::Arguments(_) | Piece::CallEnd | Piece::BrokenCall(_), _) => {}
         }
     }
 

@@ -73,7 +73,7 @@ impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
     fn piece(&mut self, piece: Piece, events: &mut Events) {
         if events.is_whole() {
             self.0.keep(piece);
-        } else if piece != Piece::CallEnd {
+        } else if !matches!(piece, Piece::CallEnd | Piece::BrokenCall(_)) {
             let has_begun = self.begin(events);
             let delta = self.0.delta(Some(piece), has_begun);
             let choice = Self::choice(&delta, None, events);

@@ -32,11 +32,11 @@ impl BlockFormat for MessageBlocks {
         events.send(message_start);
     }
 
-    fn open(&self, block: &Block, events: &mut Events) {
+    fn open(&mut self, block: &Block, events: &mut Events) {
         events.send(|_, _, bytes| block_start(block.index, &json_of(block), bytes));
     }
 
-    fn extend(&self, block: &Block, text: &str, _: Range<usize>, events: &mut Events) {
+    fn extend(&mut self, block: &Block, text: &str, _: Range<usize>, events: &mut Events) {
         let kind = match block.kind {
             Kind::Reasoning => ("thinking_delta", "thinking"),
             Kind::Text => TEXT_DELTA,
@@ -54,7 +54,8 @@ impl BlockFormat for MessageBlocks {
     }
 
     fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events) {
-        let has_calls = blocks.iter().any(|it| it.kind.is_call());
+        let is_call = |it: &Block| it.kind.is_call() && !(events.is_whole() && it.broken.is_some());
+        let has_calls = blocks.iter().any(is_call);
         if !events.is_whole() {
             return end_stream(events.envelope, ending, has_calls, events.bytes);
         }
@@ -65,10 +66,11 @@ impl BlockFormat for MessageBlocks {
     }
 }
 
-/// A call that was cut off comes as text. A `tool_use` needs a whole `input`, which a client might run.
+/// A call that was cut off or is broken comes as text. A `tool_use` needs a whole `input`, which a client might run.
 fn in_whole_message(block: &Block) -> String {
-    match &block.kind {
-        Kind::Call { name, .. } if !block.is_closed => {
+    match (&block.kind, &block.broken) {
+        (_, Some(text)) => json!({"type": "text", "text": text}).to_string(),
+        (Kind::Call { name, .. }, _) if !block.is_closed => {
             let text = format!(r#"{{"name": {}, "input": {}"#, json!(name), block.text);
             json!({"type": "text", "text": text}).to_string()
         }

@@ -1,14 +1,16 @@
 //! Writes a response that may have reasoning and calls, and the JSON around any response.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 
 use baton_gateway::Ending;
-use baton_parser::{Choice, Setup};
+use baton_parser::{Choice, Setup, ToolKind};
 use baton_protocol::{Finish, RequestName};
 use serde_json::{Value, json};
 
 use super::blocks::{Block, BlockFormat, Kind};
+use super::custom_input::CustomInput;
 use super::logprobs::List;
 use super::{Envelope, Events, Placeholder, begin_typed_event, tier};
 use crate::Model;
@@ -20,14 +22,20 @@ pub(super) const NO_TOOLS: &str = r#""tools":[],"tool_choice":"auto","parallel_t
 pub(super) type Status = (&'static str, &'static str);
 pub(super) const IN_PROGRESS: Status = ("in_progress", "null");
 
+#[derive(Default)]
 pub(super) struct ResponseItems {
     /// As [`NO_TOOLS`]. A tool has only its name, because three events repeat this.
     tools: String,
+    kinds: BTreeMap<String, ToolKind>,
+    /// That of the open call, if its tool is custom.
+    input: Option<CustomInput>,
 }
 
 impl ResponseItems {
     pub(super) fn new(setup: &Setup) -> Self {
-        let Some(tools) = &setup.tools else { return Self { tools: NO_TOOLS.into() } };
+        let Some(tools) = &setup.tools else {
+            return Self { tools: NO_TOOLS.into(), ..Self::default() };
+        };
         let function = |name| json!({"type": "function", "name": name});
         let choice = match &tools.choice {
             Choice::Auto => json!("auto"),
@@ -40,7 +48,20 @@ impl ResponseItems {
             tools: format!(
                 r#""tools":{list},"tool_choice":{choice},"parallel_tool_calls":{parallel}"#
             ),
+            kinds: tools.offered.iter().map(|it| (it.0.clone(), it.1[0].kind.clone())).collect(),
+            input: None,
         }
+    }
+
+    fn send_item(&self, kind: &str, block: &Block, status: &str, events: &mut Events) {
+        send(kind, events, |_, envelope| {
+            let item = item(block, self.kind_of(block), status, envelope);
+            format!(r#""output_index":{},"item":{item}"#, block.index)
+        });
+    }
+
+    fn kind_of(&self, block: &Block) -> Option<&ToolKind> {
+        if let Kind::Call { name, .. } = &block.kind { self.kinds.get(name) } else { None }
     }
 }
 
@@ -56,14 +77,18 @@ impl BlockFormat for ResponseItems {
         }
     }
 
-    fn open(&self, block: &Block, events: &mut Events) {
-        send_item("response.output_item.added", block, "in_progress", events);
+    fn open(&mut self, block: &Block, events: &mut Events) {
+        self.input = self.kind_of(block).filter(|it| it.is_custom).map(|_| CustomInput::NotBegun);
+        self.send_item("response.output_item.added", block, "in_progress", events);
         if !block.kind.is_call() {
             send_within("response.content_part.added", block, events, || part_field(block));
         }
     }
 
-    fn extend(&self, block: &Block, text: &str, tokens: Range<usize>, events: &mut Events) {
+    fn extend(&mut self, block: &Block, text: &str, tokens: Range<usize>, events: &mut Events) {
+        if let Some(input) = &mut self.input {
+            return send_input("delta", "delta", &input.next(&block.text), block, events);
+        }
         let kind = match block.kind {
             Kind::Reasoning => "response.reasoning_text.delta",
             Kind::Text => "response.output_text.delta",
@@ -78,13 +103,21 @@ impl BlockFormat for ResponseItems {
             Kind::Text => ("response.output_text.done", "text"),
             Kind::Call { .. } => ("response.function_call_arguments.done", "arguments"),
         };
-        send_within(kind, block, events, || {
-            text_fields(block, field, &block.text, block.tokens.clone())
-        });
+        if let Some(so_far) = &self.input {
+            let input = CustomInput::whole(&block.text);
+            if let CustomInput::NotBegun = so_far {
+                send_input("delta", "delta", &input, block, events);
+            }
+            send_input("done", "input", &input, block, events);
+        } else {
+            send_within(kind, block, events, || {
+                text_fields(block, field, &block.text, block.tokens.clone())
+            });
+        }
         if !block.kind.is_call() {
             send_within("response.content_part.done", block, events, || part_field(block));
         }
-        send_item("response.output_item.done", block, item_status(is_cut), events);
+        self.send_item("response.output_item.done", block, item_status(is_cut), events);
     }
 
     fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events) {
@@ -92,7 +125,7 @@ impl BlockFormat for ResponseItems {
         let items = blocks.iter().map(|block| {
             let is_last_text = block.index + 1 == blocks.len() && !block.kind.is_call();
             let is_cut = !block.is_closed || (is_last_text && ending.finish == Finish::Length);
-            item(block, item_status(is_cut), envelope)
+            item(block, self.kind_of(block), item_status(is_cut), envelope)
         });
         let response = begin_response(model, envelope, &self.tools)
             + &Vec::from_iter(items).join(",")
@@ -118,10 +151,12 @@ fn send(kind: &str, events: &mut Events, fields: impl FnOnce(&Model, &Envelope) 
     events.envelope.events += 1;
 }
 
-fn send_item(kind: &str, block: &Block, status: &str, events: &mut Events) {
-    send(kind, events, |_, envelope| {
-        format!(r#""output_index":{},"item":{}"#, block.index, item(block, status, envelope))
-    });
+/// Sends an event about a custom tool's text.
+fn send_input(kind: &str, field: &str, text: &str, block: &Block, events: &mut Events) {
+    if kind == "done" || !text.is_empty() {
+        let kind = format!("response.custom_tool_call_input.{kind}");
+        send_within(&kind, block, events, || text_fields(block, field, text, 0..0));
+    }
 }
 
 /// Sends an event about an item's text or arguments.
@@ -152,16 +187,23 @@ fn part(block: &Block) -> String {
 }
 
 /// Its part comes after it has opened.
-fn item(block: &Block, status: &str, envelope: &Envelope) -> String {
+fn item(block: &Block, tool: Option<&ToolKind>, status: &str, envelope: &Envelope) -> String {
     let content = || if block.is_closed { part(block) } else { String::new() };
     let fields = match &block.kind {
         Kind::Reasoning => format!(r#""type":"reasoning","summary":[],"content":[{}]"#, content()),
         Kind::Text => format!(r#""type":"message","role":"assistant","content":[{}]"#, content()),
         Kind::Call { id, name } => {
-            let (id, name, arguments) = (json!(id), json!(name), json!(block.text));
-            format!(
-                r#""type":"function_call","call_id":{id},"name":{name},"arguments":{arguments}"#
-            )
+            let namespace = tool.and_then(|it| it.namespace.as_ref());
+            let namespace =
+                namespace.map_or(String::new(), |it| format!(r#","namespace":{}"#, json!(it)));
+            let (id, name) = (json!(id), json!(tool.map_or(&**name, |it| it.own_name(name))));
+            let (kind, field, text) = match tool {
+                Some(it) if it.is_custom => {
+                    ("custom_tool_call", "input", json!(CustomInput::whole(&block.text)))
+                }
+                _ => ("function_call", "arguments", json!(block.text)),
+            };
+            format!(r#""type":"{kind}","call_id":{id},"name":{name}{namespace},"{field}":{text}"#)
         }
     };
     format!(r#"{{"id":"{}",{fields},"status":"{status}"}}"#, item_id(block, envelope))

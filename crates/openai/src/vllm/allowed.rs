@@ -166,8 +166,8 @@ const CHAT_OPTIONS: &[Field] = &[
 
 #[rustfmt::skip]
 const RESPONSE_OPTIONS: &[Field] = &[
-    ("tools", May(List(ANY, &Tagged("type", &[(&["function"], Object(&[FUNCTION_FIELDS]))])))),
-    ("tool_choice", May(Either(&[CHOICE, Tagged("type", &[(&["function"], Object(&[NAME]))])]))),
+    ("tools", May(List(ANY, &Tagged("type", &[FUNCTION_TOOL, CUSTOM_TOOL, NAMESPACE, PROVIDERS_TOOL])))),
+    ("tool_choice", May(Either(&[CHOICE, Tagged("type", &[CHOSEN_TOOL, ALLOWED_TOOLS])]))),
     ("parallel_tool_calls", May(Bool)),
     ("text", May(Object(&[&[("format", May(TEXT_FORMAT)), ("verbosity", Only("\"medium\""))]]))),
     ("reasoning", May(Object(&[&[
@@ -312,7 +312,10 @@ const ITEM: Shape = Tagged("type", &[
         ("type", Must(Text)), ("call_id", Must(Text)), ("name", Must(Text)),
         ("arguments", Must(Arguments)), ("namespace", May(Text)),
     ]])),
-    (&["function_call_output"], Object(&[&[
+    (&["custom_tool_call"], Object(&[TYPE, NAME, &[
+        ("call_id", Must(Text)), ("input", Must(Text)), ("namespace", May(Text)),
+    ]])),
+    (&["function_call_output", "custom_tool_call_output"], Object(&[&[
         ("type", Must(Text)), ("call_id", Must(Text)), ("output", Must(CONTENT)),
     ]])),
 ]);
@@ -358,6 +361,34 @@ const FUNCTION_FIELDS: &[Field] = &[
     ("name", Must(Text)), ("description", May(Text)), ("parameters", May(Schema)),
     ("strict", May(Bool)), ("defer_loading", May(Bool)),
 ];
+
+/// The words for a type of object, and its shape.
+type Kind = (&'static [&'static str], Shape);
+
+const FUNCTION_TOOL: Kind = (&["function"], Object(&[TYPE, FUNCTION_FIELDS]));
+
+/// As in vLLM, its text can have no grammar.
+#[rustfmt::skip]
+const CUSTOM_TOOL: Kind = (&["custom"], Object(&[TYPE, NAME, &[
+    ("description", May(Text)), ("format", May(Tagged("type", &[(&["text"], Object(&[]))]))),
+]]));
+
+#[rustfmt::skip]
+const NAMESPACE: Kind = (&["namespace"], Object(&[TYPE, NAME, &[
+    ("tools", Must(List(ANY, &Tagged("type", &[FUNCTION_TOOL, CUSTOM_TOOL])))),
+]]));
+
+/// Codex offers these unless it is told not to. As in vLLM, no model hears of them.
+const PROVIDERS_TOOL: Kind = (&["image_generation", "tool_search", "web_search"], Object(&[TYPE]));
+
+const CHOSEN_TOOL: Kind =
+    (&["function", "custom"], Object(&[TYPE, NAME, &[("namespace", May(Text))]]));
+
+#[rustfmt::skip]
+const ALLOWED_TOOLS: Kind = (&["allowed_tools"], Object(&[TYPE, &[
+    ("mode", Must(Word(&["auto", "required"]))),
+    ("tools", Must(List(ANY, &Object(&[&[("name", May(Text)), ("namespace", May(Text))]])))),
+]]));
 
 const NAME: &[Field] = &[("name", Must(Text))];
 const CHOICE: Shape = Word(&["none", "auto", "required"]);

@@ -108,6 +108,52 @@ fn a_history_of_items_is_a_chat() {
 }
 
 #[test]
+fn every_kind_of_a_responses_tool_is_a_function_or_is_left_out() {
+    let function = |name| json!({"type": "function", "name": name});
+    let tools = json!([
+        function("f"), {"type": "custom", "name": "patch", "format": {"type": "text"}}, {"type": "web_search"},
+        {"type": "namespace", "name": "n", "description": "", "tools": [function("f"), function("g")]},
+    ]);
+    let allowing = |mode, tools| json!({"type": "allowed_tools", "mode": mode, "tools": tools});
+    let named = |name| json!({"type": "function", "function": {"name": name}});
+    for (choice, names, told_choice) in [
+        (json!("auto"), "f patch n__f n__g", json!("auto")),
+        (function("f"), "f patch n__f n__g", named("f")),
+        (function("g"), "f patch n__f n__g", named("n__g")),
+        (json!({"type": "custom", "name": "patch"}), "f patch n__f n__g", named("patch")),
+        (
+            allowing("required", json!([function("g"), function("patch")])),
+            "patch n__g",
+            json!("required"),
+        ),
+        (allowing("auto", json!([{"type": "namespace", "name": "n"}])), "n__f n__g", json!("auto")),
+    ] {
+        let chat =
+            told(RESPONSES, &greeting(json!({"tools": tools, "tool_choice": choice}))).unwrap();
+        let told_names = chat["tools"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["function"]["name"].as_str().unwrap());
+        assert_eq!(
+            (&*Vec::from_iter(told_names).join(" "), &chat["tool_choice"]),
+            (names, &told_choice)
+        );
+    }
+    let input = json!([
+        {"type": "custom_tool_call", "call_id": "1", "name": "patch", "input": "a\n"},
+        {"type": "custom_tool_call_output", "call_id": "1", "output": "Done"},
+    ]);
+    let chat = told(RESPONSES, &json!({"tools": tools, "input": input})).unwrap();
+    assert_eq!(chat["tools"][1]["function"]["parameters"]["required"], json!(["input"]));
+    assert_eq!(chat["messages"][0]["tool_calls"][0]["function"]["arguments"], r#"{"input":"a\n"}"#);
+    assert_eq!(
+        chat["messages"][1],
+        json!({"role": "tool", "tool_call_id": "1", "content": "Done"})
+    );
+}
+
+#[test]
 fn a_schema_keeps_its_order_and_its_digits() {
     let schema = r#"{"properties": {"z": {"maximum": 1.50}, "a": {}}}"#;
     for (route, fields) in [
@@ -202,7 +248,7 @@ fn what_cannot_be_honoured_is_refused_by_the_name_that_the_client_gave_it() {
         (MESSAGES, json!({"context_management": edits}), "context_management.edits[0].type"),
         (MESSAGES, json!({"kv_transfer_params": {}}), "kv_transfer_params"),
         (RESPONSES, json!({"input": [{"type": "item_reference", "id": "1"}]}), "input[0].type"),
-        (RESPONSES, json!({"tool_choice": {"type": "allowed_tools"}}), "tool_choice.type"),
+        (RESPONSES, json!({"tool_choice": {"type": "mcp"}}), "tool_choice.type"),
     ] {
         let message = told(route, &greeting(fields)).unwrap_err().message;
         assert!(message.starts_with(&format!("`{path}` ")), "{message}");

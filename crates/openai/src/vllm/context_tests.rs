@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
+use super::allowed::COMPLETIONS;
 use super::*;
 use crate::DIALECTS;
 

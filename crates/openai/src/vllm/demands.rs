@@ -7,7 +7,7 @@ use baton_parser::{Choice, Constraint};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::as_chat::texts;
+use super::as_chat::{GivenTools, texts};
 use super::samples::Samples;
 use super::shape::{Found, find, is_same};
 use crate::dialect::options::parsed;
@@ -15,7 +15,6 @@ use crate::dialect::options::parsed;
 const CONTINUES: &str = "continue_final_message";
 
 pub(super) struct Demands {
-    pub(super) has_tools: bool,
     /// `None` if it may call none.
     pub(super) calls: Option<Calls>,
     pub(super) grammar: Option<Grammar>,
@@ -29,6 +28,7 @@ pub(super) struct Calls {
     pub(super) functions: Vec<Function>,
     pub(super) choice: Choice,
     pub(super) may_be_parallel: bool,
+    pub(super) given: GivenTools,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +68,7 @@ pub(super) fn calls(options: &Found) -> Result<Calls, Error> {
         functions: tools.into_iter().map(|it| it.function).collect(),
         choice,
         may_be_parallel,
+        given: GivenTools::default(),
     })
 }
 

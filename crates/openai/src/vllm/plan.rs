@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use baton_gateway::{Error, TextWeights};
 use baton_parser::{
-    BeginsIn, CALL_FORMATS, CallFormat, Choice, Constraint, REASONING_FORMATS, Reasoning,
+    BeginsIn, CALL_FORMATS, CallFormat, Choice, Constraint, Opening, REASONING_FORMATS, Reasoning,
     ReasoningFormat, Setup, Tool, Tools,
 };
 use baton_protocol::{TokenId, Vocabulary};
@@ -18,11 +18,13 @@ use serde_json::{Value, json};
 use super::demands::{Calls, Demands, Function, Grammar};
 use super::marks::{Marks, text_of};
 use super::samples::Samples;
-use super::thinking::Thinking;
 use crate::dialect::{WantedLogprobs, escape};
 
 /// A prompt's last tag, and the whitespace after it, are within so many tokens.
 const PROMPT_END_TOKENS: usize = 32;
+
+/// The name of parsers whose formats depend on the vocabulary.
+const MISTRAL: &str = "mistral";
 
 /// What a renderer says of its parsers.
 #[derive(Default, Deserialize)]
@@ -39,6 +41,10 @@ pub(super) struct Parsers {
     special_tokens: Arc<BTreeMap<u32, String>>,
     #[serde(skip)]
     reasoning_end: Option<TokenId>,
+    #[serde(skip)]
+    call_format: Option<&'static CallFormat>,
+    #[serde(skip)]
+    reasoning_format: Option<&'static ReasoningFormat>,
 }
 
 /// What vLLM has made of a request.
@@ -57,20 +63,37 @@ pub(crate) struct Plan {
     pub(crate) setup: Setup,
     pub(crate) marks: Marks,
     pub(crate) hides_reasoning: bool,
-    /// `None` if its reasoning has no budget.
-    pub(crate) thinking: Option<Thinking>,
+    /// The tokens that its reasoning may have.
+    pub(crate) thinking_budget: Option<u64>,
     pub(crate) choices: u8,
     pub(crate) logprobs: Option<WantedLogprobs>,
 }
 
 impl Parsers {
-    /// Looks for the token that ends reasoning among those with these texts, and the special ones.
-    pub(super) fn knowing(self, tokens: &[Box<[u8]>]) -> Self {
-        let find = |&ReasoningFormat { end, .. }: &ReasoningFormat| {
-            let plain = tokens.iter().position(|it| **it == *end.as_bytes()).map(|it| it as u32);
-            plain.or_else(|| self.special_tokens.iter().find(|it| it.1 == end).map(|it| *it.0))
+    /// Finds their formats, and the token that ends reasoning, for a vocabulary with these texts.
+    pub(super) fn knowing(mut self, tokens: &[Box<[u8]>]) -> Result<Self, String> {
+        let find = |text: &str| {
+            let plain = tokens.iter().position(|it| **it == *text.as_bytes()).map(|it| it as u32);
+            plain.or_else(|| self.special_tokens.iter().find(|it| it.1 == text).map(|it| *it.0))
         };
-        Self { reasoning_end: self.reasoning_format().ok().and_then(find).map(TokenId), ..self }
+        if let Some(name) = self.tools.as_deref() {
+            let names = CALL_FORMATS.iter().flat_map(|it| it.names);
+            let format =
+                CallFormat::named(name).ok_or_else(|| unlisted("tool-call", name, names))?;
+            let is_old = name == MISTRAL && find("[ARGS]").is_none();
+            self.call_format = Some(if is_old { &CallFormat::MISTRAL_LIST } else { format });
+        }
+        if let Some(name) = self.reasoning.as_deref() {
+            let names = REASONING_FORMATS.iter().flat_map(|it| it.names);
+            let format =
+                ReasoningFormat::named(name).ok_or_else(|| unlisted("reasoning", name, names))?;
+            // Mistral's first reasoning models have no tokens for their tags, and write the usual ones.
+            let is_old = name == MISTRAL && find(format.start).is_none();
+            let format = if is_old { &ReasoningFormat::TAGGED } else { format };
+            self.reasoning_end = find(format.end).map(TokenId);
+            self.reasoning_format = Some(format);
+        }
+        Ok(self)
     }
 
     /// Of the tokens with these texts. A special one has its name, as it does in a call.
@@ -87,33 +110,15 @@ impl Parsers {
         self.reasoning.is_some()
     }
 
-    /// Refuses a request that would meet a parser that is not listed, before vLLM sees it.
-    pub(super) fn admit(&self, demands: &Demands, has_template: bool) -> Result<(), Error> {
-        if demands.calls.is_some() || (demands.has_tools && self.tools.is_some()) {
-            self.call_format()?;
-        }
-        if has_template && self.reasoning.is_some() {
-            self.reasoning_format()?;
-        }
-        Ok(())
+    /// Refuses a request whose calls could not be read, before vLLM sees it.
+    pub(super) fn admit(&self, demands: &Demands) -> Result<(), Error> {
+        demands.calls.iter().try_for_each(|_| self.call_format().map(drop))
     }
 
     fn call_format(&self) -> Result<&'static CallFormat, Error> {
-        self.tools.as_deref().and_then(CallFormat::named).ok_or_else(|| {
-            let names = CALL_FORMATS.iter().flat_map(|it| it.names);
-            let flags = "--enable-auto-tool-choice and a --tool-call-parser";
-            let why = unlisted("Tools are", flags, names, self.tools.as_deref());
-            Error::invalid(Some("tools"), why)
-        })
-    }
-
-    fn reasoning_format(&self) -> Result<&'static ReasoningFormat, Error> {
-        self.reasoning.as_deref().and_then(ReasoningFormat::named).ok_or_else(|| {
-            let names = REASONING_FORMATS.iter().flat_map(|it| it.names);
-            let why =
-                unlisted("Reasoning is", "a --reasoning-parser", names, self.reasoning.as_deref());
-            Error::invalid(Some("model"), why)
-        })
+        let why =
+            "Tools are served only if vLLM has --enable-auto-tool-choice and a --tool-call-parser.";
+        self.call_format.ok_or_else(|| Error::invalid(Some("tools"), why))
     }
 
     /// It also decides whether a grammar holds from the first token.
@@ -126,13 +131,14 @@ impl Parsers {
         let is_forced = demands.calls.as_ref().is_some_and(|it| it.choice != Choice::Auto);
         // A grammar for calls that the model may or may not make leaves it free to reason.
         let has_grammar = prompt.is_tagged.is_some() && (is_forced || demands.grammar.is_some());
-        let reasoning = if prompt.has_reasoning_parser {
-            self.reasoning(vocabulary, &demands, has_grammar, &mut prompt)?
-        } else {
-            // An engine with a reasoning parser would hold a grammar back until the reasoning had ended.
-            *prompt.has_reasoned = Some(true);
-            None
-        };
+        let reasoning =
+            if let Some(format) = self.reasoning_format.filter(|_| prompt.has_reasoning_parser) {
+                self.reasoning(format, vocabulary, &demands, has_grammar, &mut prompt)
+            } else {
+                // An engine with a reasoning parser would hold a grammar back until the reasoning had ended.
+                *prompt.has_reasoned = Some(true);
+                None
+            };
 
         // vLLM allows calls beside such a grammar only if it has put both in a structural tag.
         let is_for_content = matches!(demands.grammar, Some(Grammar::Content(_)));
@@ -180,21 +186,26 @@ impl Parsers {
             is_reasoning_secret,
             constraint,
         };
-        Ok(Plan { setup, marks, hides_reasoning, thinking: None, choices, logprobs })
+        Ok(Plan { setup, marks, hides_reasoning, thinking_budget: None, choices, logprobs })
     }
 
     fn reasoning(
         &self,
+        format: &'static ReasoningFormat,
         vocabulary: &dyn Vocabulary,
         demands: &Demands,
         has_grammar: bool,
         prompt: &mut Prompt,
-    ) -> Result<Option<Reasoning>, Error> {
-        let format = self.reasoning_format()?;
-        let continued = &*demands.continued;
+    ) -> Option<Reasoning> {
+        // Its grammars hold from the first token, and spell out the reasoning.
+        if format.opening == Opening::Header {
+            *prompt.has_reasoned = Some(true);
+            return Some(Reasoning { format, begins_in: BeginsIn::Either, ends_at_token: false });
+        }
+        let (start, continued) = (format.start.trim_end(), &*demands.continued);
         let end = self.end_of(vocabulary, prompt.tokens, PROMPT_END_TOKENS + continued.len());
         let before = end.strip_suffix(continued).unwrap_or_default().trim_end();
-        let is_open = (before.ends_with(format.start) || continued.starts_with(format.start))
+        let is_open = (before.ends_with(start) || continued.starts_with(start))
             && !continued.contains(format.end);
         let is_in_content = !is_open && !continued.is_empty();
         let is_off = *prompt.has_reasoned == Some(true) || end.ends_with(format.end);
@@ -206,20 +217,24 @@ impl Parsers {
         // Such a grammar holds from the first token, and may spell out reasoning of its own.
         let may_spell_it = !may_reason && !is_off && demands.grammar == Some(Grammar::Markup);
         let begins_in = match (may_reason, is_open, has_grammar) {
-            _ if is_in_content && has_grammar => return Ok(None),
+            _ if is_in_content && has_grammar => return None,
             (true, true, _) => BeginsIn::OpenReasoning,
             (true, false, true) => BeginsIn::Reasoning,
             (true, false, false) => BeginsIn::Either,
-            (false, _, true) if !may_spell_it => return Ok(None),
+            (false, _, true) if !may_spell_it => return None,
             (false, true, _) => BeginsIn::Either,
             (false, false, _) => BeginsIn::Body,
         };
         let ends_at_token = self.reasoning_end.is_some() && !may_spell_it;
-        Ok(Some(Reasoning { format, begins_in, ends_at_token }))
+        Some(Reasoning { format, begins_in, ends_at_token })
     }
 
     fn tools(&self, calls: Calls, has_plain_grammar: bool) -> Result<Tools, Error> {
+        let is_mistral = self.tools.as_deref() == Some(MISTRAL);
         let format = match (&calls.choice, self.forces_json && has_plain_grammar) {
+            (Choice::Required | Choice::Named(_), _) if is_mistral && has_plain_grammar => {
+                &CallFormat::MISTRAL_FORCED
+            }
             (Choice::Required, true) => &CallFormat::JSON_LIST,
             (Choice::Named(_), true) => &CallFormat::JSON_ARGUMENTS,
             _ => self.call_format()?,
@@ -227,13 +242,16 @@ impl Parsers {
         let mut offered = BTreeMap::<_, Vec<_>>::new();
         for Function { name, parameters, strict } in calls.functions {
             let is_strict = self.are_all_tools_strict || strict == Some(true);
-            offered.entry(name).or_default().push(Tool::new(parameters, is_strict));
+            let mut tool = Tool::new(parameters, is_strict);
+            tool.kind = calls.given.kinds.get(&name).cloned().unwrap_or_default();
+            offered.entry(name).or_default().push(tool);
         }
         Ok(Tools {
             format,
             choice: calls.choice,
             allows_parallel_calls: calls.may_be_parallel,
             offered,
+            allows_other_names: !calls.given.are_only_allowed,
         })
     }
 
@@ -274,24 +292,18 @@ impl Plan {
         let call_starts = Vec::from_iter(may_call.flat_map(|it| it.format.first_tags()));
         Some(json!({"chat_template_kwargs": {"baton_reasoning": {
             "end": end, "call_starts": call_starts, "call_end": call_end, "needs_answer": has_grammar,
-            "is_free": is_free, "budget": self.thinking.as_ref().map(|it| it.budget),
+            "is_free": is_free, "budget": self.thinking_budget,
             "start": (begins_in == BeginsIn::Either).then_some(format.start),
         }}}))
     }
 }
 
-fn unlisted<'a>(
-    subject: &str,
-    flags: &str,
-    names: impl Iterator<Item = &'a &'a str>,
-    actual: Option<&str>,
-) -> String {
+fn unlisted<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a &'a str>) -> String {
     let mut names = Vec::from_iter(names.copied());
     names.sort_unstable();
-    let actual = actual.map_or("none".to_owned(), |it| format!("`{it}`"));
+    let names = names.join(", ");
     format!(
-        "{subject} served only if vLLM has {flags} from this list, and it has {actual}: {}.",
-        names.join(", ")
+        "the gateway cannot read the format of --{kind}-parser {name}: use the connector alone, or one of {names}"
     )
 }
 
@@ -328,7 +340,7 @@ mod tests {
 
     /// Also returns whether the engine is told that the reasoning has ended.
     fn plan(parsers: Value, body: Value, prompt: &str, is_tagged: Option<bool>) -> (Setup, bool) {
-        let parsers: Parsers = serde_json::from_value(parsers).unwrap();
+        let parsers = known(parsers).unwrap();
         let tokens = &Vec::from_iter(prompt.bytes().map(|it| TokenId(it.into())));
         let (has_reasoning_parser, has_reasoned) = (parsers.reasoning.is_some(), &mut Some(false));
         let prompt = Prompt { tokens, has_reasoning_parser, has_reasoned, is_tagged };
@@ -336,23 +348,37 @@ mod tests {
         (plan.setup, *has_reasoned == Some(true))
     }
 
+    fn known(parsers: Value) -> Result<Parsers, String> {
+        serde_json::from_value::<Parsers>(parsers).unwrap().knowing(&[])
+    }
+
     #[test]
-    fn a_parser_that_is_not_listed_is_refused_with_the_list() {
-        let admit = |parsers, body| {
-            let parsers: Parsers = serde_json::from_value(parsers).unwrap();
-            parsers.admit(&demands(body), true).map_err(|it| it.message)
-        };
-        assert_eq!(admit(json!({"tools": "step3"}), json!({})), Ok(()));
-        assert_eq!(
-            admit(json!({"tools": "hermes", "reasoning": "qwen3"}), with_tools(json!({}))),
-            Ok(())
-        );
-        for choice in ["auto", "none"] {
-            let why = admit(json!({"tools": "step3"}), with_tools(json!({"tool_choice": choice})));
-            assert!(why.is_err_and(|it| it.contains("`step3`") && it.contains("hermes, kimi_k2")));
+    fn a_renderer_whose_parser_is_not_listed_is_refused_with_the_list() {
+        let why = known(json!({"tools": "jamba"})).err().unwrap();
+        assert!(why.contains("--tool-call-parser jamba") && why.contains("hermes, kimi_k2"));
+        let why = known(json!({"reasoning": "granite"})).err().unwrap();
+        assert!(why.contains("--reasoning-parser granite") && why.contains("qwen3"));
+    }
+
+    #[test]
+    fn tools_need_a_parser_unless_none_may_be_called() {
+        let admit = |body| known(json!({})).unwrap().admit(&demands(with_tools(body))).is_ok();
+        assert!(admit(json!({"tool_choice": "none"})) && !admit(json!({})));
+    }
+
+    #[test]
+    fn mistrals_calls_are_in_the_format_that_its_vocabulary_or_its_grammar_has() {
+        let (old, new) = (json!({}), json!({"900": "[ARGS]"}));
+        for (tokens, choice, is_tagged, format) in [
+            (&old, "auto", None, &CallFormat::MISTRAL_LIST),
+            (&new, "auto", None, CallFormat::named("mistral").unwrap()),
+            (&new, "required", Some(false), &CallFormat::MISTRAL_FORCED),
+        ] {
+            let parsers = json!({"tools": "mistral", "special_tokens": tokens});
+            let (setup, _) =
+                plan(parsers, with_tools(json!({"tool_choice": choice})), "", is_tagged);
+            assert_eq!(setup.tools.unwrap().format, format);
         }
-        let why = admit(json!({"reasoning": "granite"}), json!({}));
-        assert!(why.is_err_and(|it| it.contains("`granite`") && it.contains("qwen3")));
     }
 
     #[test]
@@ -404,10 +430,13 @@ mod tests {
     /// The model reasons if the engine lets it, and then answers.
     #[test]
     fn an_answer_is_content_whatever_bears_on_its_reasoning() {
-        let names = REASONING_FORMATS.iter().flat_map(|it| it.names);
+        let formats = REASONING_FORMATS.iter().filter(|it| it.opening != Opening::Header);
+        let names = formats.flat_map(|it| it.names);
         let formats = names.flat_map(|name| CALL_FORMATS.iter().map(move |it| (name, it.names[0])));
         for ((name, tools), case) in formats.flat_map(|it| (0..96).map(move |case| (it, case))) {
-            let ReasoningFormat { start, end, .. } = ReasoningFormat::named(name).unwrap();
+            let parsers = known(json!({"tools": tools, "reasoning": name})).unwrap();
+            let ReasoningFormat { start, end, opening: how, .. } =
+                parsers.reasoning_format.unwrap();
             let [is_off, is_shown, has_tools, has_format] = [1, 2, 4, 8].map(|it| case & it > 0);
             let (closed, open) = (format!("{start}{end}"), format!("{start}So"));
             let (opening, begun) =
@@ -418,8 +447,6 @@ mod tests {
                 "response_format": has_format.then(|| json!({"type": "json_object"}))});
             body = if has_tools { with_tools(body) } else { body };
 
-            let parsers: Parsers =
-                serde_json::from_value(json!({"tools": tools, "reasoning": name})).unwrap();
             let tokens =
                 &Vec::from_iter(format!("{opening}\n{begun}").bytes().map(|it| TokenId(it.into())));
             let (has_reasoned, is_tagged) =
@@ -433,7 +460,8 @@ mod tests {
             if *has_reasoned == Some(false) {
                 let told = plan.reasoning_rules().unwrap();
                 let end = told["chat_template_kwargs"]["baton_reasoning"]["end"].as_str().unwrap();
-                text = format!("Hm{end}{text}");
+                let lacks_tag = *how == Opening::Tag && opening.is_empty() && begun.is_empty();
+                text = format!("{}Hm{end}{text}", if lacks_tag { start } else { "" });
             }
             let (mut parser, mut pieces) = (Parser::new(plan.setup), Vec::new());
             parser
@@ -446,7 +474,7 @@ mod tests {
 
     #[test]
     fn tools_that_a_grammar_would_keep_from_being_called_are_refused() {
-        let parsers: Parsers = serde_json::from_value(json!({"tools": "hermes"})).unwrap();
+        let parsers = known(json!({"tools": "hermes"})).unwrap();
         let body = with_tools(json!({"response_format": {"type": "json_object"}}));
         let prompt = Prompt {
             tokens: &[],

@@ -138,9 +138,48 @@ impl Allowed {
         }
         Ok(allowed)
     }
+
+    /// For a value within an argument. Each step of its path is a name, and an index if it is into an array.
+    pub(crate) fn at<'p>(
+        tools: &[Tool],
+        path: impl Iterator<Item = (&'p str, Option<usize>)> + Clone,
+        budget: &mut Budget,
+    ) -> Result<Self, Error> {
+        let mut allowed = Self::default();
+        for tool in tools {
+            let root = tool.schema()?;
+            let (mut walk, mut schemas) = (Walk::new(root, budget), vec![root]);
+            for step in path.clone() {
+                for outer in std::mem::take(&mut schemas) {
+                    walk.find_inner(outer, step, &mut schemas)?;
+                }
+            }
+            for schema in schemas {
+                let types = walk.types(schema, None, &mut allowed)?;
+                allowed.types = either(allowed.types, types);
+            }
+        }
+        Ok(allowed)
+    }
 }
 
 impl<'a> Walk<'a> {
+    /// Adds the schemas that any part of `schema` has for a property or an item.
+    fn find_inner(
+        &mut self,
+        schema: &'a Value,
+        step @ (name, index): (&str, Option<usize>),
+        found: &mut Vec<&'a Value>,
+    ) -> Result<(), TooCostly> {
+        found.extend(match index {
+            Some(index) => schema["prefixItems"].get(index).or(schema.get("items")),
+            None => schema["properties"].get(name).or(schema.get("additionalProperties")),
+        });
+        let parts = ["allOf", "anyOf", "oneOf"].into_iter().flat_map(|it| items(schema, it));
+        let mut parts = parts.chain(self.resolve(&schema["$ref"])?);
+        parts.try_for_each(|it| self.descend(|walk| walk.find_inner(it, step, found)))
+    }
+
     /// Whether a property's name begins so, and goes on with what would end its tag.
     fn has_longer_name(&mut self, name: &str) -> Result<bool, TooCostly> {
         let Some(properties) = self.root["properties"].as_object() else { return Ok(false) };

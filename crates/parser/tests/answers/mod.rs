@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
 
-use crate::models::{Call, Part, Template, Value};
+use crate::models::{Call, Part, Style, Template, Tree, Value};
 
 pub const TOOLS: [&str; 3] = ["edit", "files.get-all", "天気"];
 
@@ -35,10 +35,13 @@ pub fn schema() -> serde_json::Value {
         "count": {"type": "integer"}, "ratio": {"type": "number"}, "is_on": {"type": "boolean"},
         "note": {"type": ["string", "null"]},
         "limit": {"anyOf": [{"type": "integer"}, {"type": "null"}]},
-        "list": {"type": "array"}, "point": {"$ref": "#/$defs/point"},
+        "list": {"prefixItems": [{"type": ["number", "array"]}], "items": {"type": ["string", "null"]}},
+        "point": {"$ref": "#/$defs/point"},
     });
     STRINGS.iter().for_each(|it| properties[it] = json!({"type": "string"}));
-    json!({"type": "object", "properties": properties, "$defs": {"point": {"type": "object"}}})
+    let point =
+        json!({"properties": {"x": {"anyOf": [{"$ref": "#/$defs/point"}, {"type": "number"}]}}});
+    json!({"type": "object", "properties": properties, "$defs": {"point": point}})
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -51,7 +54,7 @@ pub struct Author<'a> {
     pub random: StdRng,
     pub template: &'a Template,
     /// Runs of the format's own tags. With none, the answer is an ordinary one.
-    pub quotes: Vec<String>,
+    pub quotes: &'a [String],
 }
 
 /// Every run of the tags in two calls, and the tags of reasoning.
@@ -60,12 +63,15 @@ pub fn quotes(template: &Template, reasoning_tags: [&str; 2]) -> Vec<String> {
     let id = template.has_ids().then(|| "functions.edit:0".into());
     let call = Part::Call(Call { id, name: "edit".into(), arguments });
     let text = template.write(&[call.clone(), call]);
-    let starts = text.match_indices('<').map(|it| it.0);
-    let ends = || text.match_indices('>').map(|it| it.0 + 1);
+    let starts = text.match_indices(['<', '[']).map(|it| it.0);
+    let starts = starts.chain(text.match_indices("]<").map(|it| it.0));
+    let ends = || text.match_indices(['>', ']']).map(|it| it.0 + 1);
     let runs =
         starts.flat_map(|start| ends().filter(move |&it| it > start).map(move |it| start..it));
     let short = runs.clone().filter(|it| text[it.clone()].matches('<').count() <= 3);
     let runs = runs.chain(short.clone()).chain(short).map(|it| &text[it]);
+    // Text leaves out Llama's special tokens.
+    let runs = runs.filter(|it| !it.contains("<|python_"));
     runs.chain(reasoning_tags.repeat(8)).map(str::to_owned).collect()
 }
 
@@ -78,6 +84,12 @@ impl Author<'_> {
                 true => Part::Call(self.call(index)),
                 false => Part::Content(self.prose()),
             });
+        }
+        // Its answer is calls or else content.
+        if self.template.argument == Style::Python {
+            let is_call = |it: &Part| matches!(it, Part::Call(_));
+            let has_calls = parts.iter().any(is_call);
+            parts.retain(|it| is_call(it) == has_calls);
         }
         Answer { reasoning: self.prose(), parts }
     }
@@ -92,10 +104,11 @@ impl Author<'_> {
         for &(key, values) in TYPED {
             let value = match key == "note" && self.random.random() {
                 true => Value::String(self.prose()),
-                false => Value::Json(values.choose(&mut self.random).unwrap().to_string()),
+                false => Value::Json(self.json(values)),
             };
             arguments.push((key.to_owned(), value));
         }
+        arguments.retain(|it| self.template.can_name(&it.0));
         arguments.shuffle(&mut self.random);
         arguments.truncate(self.random.random_range(0..5));
         if !self.quotes.is_empty() && !arguments.is_empty() && self.random.random_bool(0.05) {
@@ -103,6 +116,11 @@ impl Author<'_> {
         }
         let id = self.template.has_ids().then(|| format!("functions.{name}:{index}"));
         Call { id, name: name.into(), arguments }
+    }
+
+    fn json(&mut self, values: &[&str]) -> String {
+        let json = *values.choose(&mut self.random).unwrap();
+        if self.template.keeps_json() { json.into() } else { Tree::of(json).write(Style::Json) }
     }
 
     /// Text that is not blank.

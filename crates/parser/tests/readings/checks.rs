@@ -122,7 +122,7 @@ fn a_schema_that_would_take_for_ever_is_an_error() {
         assert!(objection(&link(0), &json!(1), definitions.clone()).contains("too costly"));
         let parameters = json!({"properties": {"x": link(0)}, "$defs": definitions});
         let tools = Some(tools(QWEN, parameters, false));
-        assert_eq!(read(Setup { tools, ..Setup::default() }, &qwen("1")), "[w {!");
+        assert_eq!(read(Setup { tools, ..Setup::default() }, &qwen("1")), "[w {?");
     }
 }
 
@@ -191,7 +191,8 @@ fn content_that_breaks_its_constraint_is_an_error_unless_its_limit_cut_it_off() 
         let setup = || Setup { constraint: Some(constraint.clone()), ..Setup::default() };
         assert_eq!(read(setup(), right), right);
         assert_eq!(read(setup(), wrong), format!("{wrong}!"));
-        assert!(parse(setup(), wrong, End::StopString("x")).1.is_err());
+        let is_json = matches!(constraint, Constraint::Schema(_));
+        assert_eq!(parse(setup(), wrong, End::StopString("x")).1.is_err(), is_json);
         assert!(parse(setup(), wrong, End::Length).1.is_ok());
     }
 }
@@ -252,8 +253,9 @@ fn a_pattern_that_cannot_be_read_is_an_error_where_no_grammar_held_its_call() {
 #[test]
 fn a_call_that_is_required_is_of_a_tool_that_is_offered() {
     let tools = Some(Tools { choice: Choice::Required, ..tools("hermes", json!({}), false) });
-    let calls = hermes("{}") + &hermes("{}").replace("\"w\"", "\"v\"");
-    assert_eq!(read(Setup { tools, ..Setup::default() }, &calls), "[w {}]!");
+    let other = hermes("{}").replace("\"w\"", "\"v\"");
+    let read = read(Setup { tools, ..Setup::default() }, &(hermes("{}") + &other));
+    assert_eq!(read, format!("[w {{}}]{other}"));
 }
 
 #[test]
@@ -278,13 +280,13 @@ fn content_is_checked_for_its_formats() {
 }
 
 #[test]
-fn what_only_the_engine_can_check_does_not_succeed_once_a_stop_string_has_cut_it() {
+fn text_that_only_the_engine_can_check_is_served_however_it_ends() {
     let regex = |it: &str| Constraint::Regex(it.into());
     for constraint in [Constraint::Grammar, regex(r"[^.]{1,5000}\."), regex("(?=y)yes.*")] {
         let setup = Setup { constraint: Some(constraint), ..Setup::default() };
         assert!(parse(setup.clone(), "yes please.", End::Stop).1.is_ok());
         assert!(parse(setup.clone(), "yes", End::Length).1.is_ok());
-        assert!(parse(setup, "yes", End::StopString(" pl")).1.is_err());
+        assert!(parse(setup, "yes", End::StopString(" pl")).1.is_ok());
     }
 }
 
@@ -310,9 +312,9 @@ fn only_a_checked_call_takes_the_place_of_a_clients_grammar_that_never_began() {
 #[test]
 fn a_call_that_its_grammar_never_held_is_of_an_offered_tool() {
     let text = format!("a{}", hermes("{}").replace("\"w\"", "\"zz\""));
-    for choice in [Choice::Required, Choice::Auto] {
-        assert_eq!(read(awaiting_a_grammar(choice, true), &text), "(a)!");
-    }
+    assert_eq!(read(awaiting_a_grammar(Choice::Auto, true), &text), "(a)!");
+    let as_content = text.replacen('a', "(a)", 1);
+    assert_eq!(read(awaiting_a_grammar(Choice::Required, true), &text), as_content);
     let free = Setup { has_grammar: false, ..awaiting_a_grammar(Choice::Auto, true) };
     assert_eq!(read(free, &text), "(a)[zz {}]");
 }
@@ -324,6 +326,6 @@ fn an_answer_that_ends_before_its_grammar_begins_is_an_error() {
         Setup { constraint: Some(Constraint::Regex("a*".into())), ..unchecked.clone() };
     assert_eq!(read(may_be_empty, "a"), "(a)!");
     assert_eq!(read(unchecked.clone(), "a"), "(a)!");
-    assert!(parse(unchecked.clone(), "a", End::StopString("x")).1.is_err());
+    assert!(parse(unchecked.clone(), "a", End::StopString("x")).1.is_ok());
     assert!(parse(unchecked, "a", End::Length).1.is_ok());
 }

@@ -11,12 +11,7 @@ const QWEN_END: &str = "\n</parameter>\n</function>\n</tool_call>";
 
 fn tools(format: &str, parameters: Value, is_strict: bool) -> Tools {
     let tool = Tool::new(Some(to_raw_value(&parameters).unwrap()), is_strict);
-    Tools {
-        format: CallFormat::named(format).unwrap(),
-        choice: Choice::Auto,
-        allows_parallel_calls: true,
-        offered: [("w".into(), vec![tool])].into(),
-    }
+    Tools::new(CallFormat::named(format).unwrap(), [("w".into(), vec![tool])].into())
 }
 
 fn calling(format: &str) -> Setup {
@@ -28,13 +23,20 @@ fn reasoning(begins_in: BeginsIn, setup: Setup) -> Setup {
     Setup { reasoning: Some(Reasoning { format, begins_in, ends_at_token: false }), ..setup }
 }
 
-/// `(reasoning)`, content, `[name arguments]` with its `]` only if it has ended, and `!` for an error.
+/// `(reasoning)`, content, `[name arguments]` with its `]` only if it has ended or `?` if it is broken, and `!` for an error.
 fn show(pieces: &[Piece], result: &Result<(), Error>) -> String {
+    // Arguments that were rewritten are followed by their whole call, which is left out here.
+    let whole_call = match pieces.last() {
+        Some(Piece::BrokenCall(written)) => format!("\n{written}"),
+        _ => String::new(),
+    };
     let shown = pieces.iter().map(|piece| match piece {
         Piece::Reasoning(text) => format!("({text})"),
-        Piece::Content(text) | Piece::Arguments(text) => text.clone(),
+        Piece::Content(text) => text.clone(),
+        Piece::Arguments(text) => text.strip_suffix(&whole_call).unwrap_or(text).into(),
         Piece::CallStart { id, name } => format!("[{} ", id.as_ref().unwrap_or(name)),
         Piece::CallEnd => "]".into(),
+        Piece::BrokenCall(_) => "?".into(),
     });
     shown.chain(result.is_err().then(|| "!".into())).collect()
 }
@@ -69,16 +71,16 @@ fn a_value_has_the_type_that_its_schema_gives_it() {
         (json!({"type": "string"}), "null", r#""null""#),
         (json!({"type": "number"}), " 1.10 ", "1.10"),
         (json!({"type": "integer"}), "null", "null"),
-        (json!({"type": "integer"}), "007", "!"),
+        (json!({"type": "integer"}), "007", "?"),
         (json!({"type": "boolean"}), "True", "true"),
-        (json!({"type": "array"}), "[a]", "!"),
-        (json!({"type": "array"}), "[1]Tru", "!"),
+        (json!({"type": "array"}), "[a]", "?"),
+        (json!({"type": "array"}), "[1]Tru", "?"),
         (
             json!({"type": "object"}),
             r#"{'a': [True, None], "it's": '"\'\x00\U0001f980\n'}"#,
             r#"{"a": [true, null], "it's": "\"'\u0000🦀\n"}"#,
         ),
-        (json!({"type": "array"}), "[1], \"y\": [2]", "!"),
+        (json!({"type": "array"}), "[1], \"y\": [2]", "?"),
         (json!({"enum": [1, 2]}), "2", "2"),
         (json!({"enum": [1, "2"]}), "2", r#""2""#),
         (json!({}), "5", r#""5""#),
@@ -91,19 +93,20 @@ fn a_value_has_the_type_that_its_schema_gives_it() {
     ] {
         let tools = Some(tools(QWEN, json!({"properties": {"x": schema}}), false));
         let read = read(Setup { tools, ..Setup::default() }, &qwen(text));
-        let wanted = if json == "!" { json.into() } else { format!("[w {{\"x\": {json}}}]") };
+        let wanted = if json == "?" { json.into() } else { format!("[w {{\"x\": {json}}}]") };
         assert!(read.ends_with(&wanted), "{schema} {text}: {read}");
     }
 }
 
-/// The JSON that a client gets for a call's one value, or `!`.
+/// The JSON that a client gets for a call's one value, or `?` if the call is broken.
 fn value(format: &str, schema: &Value, call: &str) -> String {
     let definitions = json!({"Partial<Point>": {"type": "object"}});
     let parameters = json!({"properties": {"x": schema}, "$defs": definitions});
     let setup = Setup { tools: Some(tools(format, parameters, false)), ..Setup::default() };
     let read = read(setup, call);
     let json = read.strip_prefix(r#"[w {"x": "#).and_then(|it| it.strip_suffix("}]"));
-    json.unwrap_or("!").into()
+    assert!(json.is_some() || read.ends_with('?'), "{read}");
+    json.unwrap_or("?").into()
 }
 
 #[test]
@@ -141,11 +144,11 @@ fn a_value_is_no_string_if_its_schema_lists_other_strings_and_allows_its_type() 
 }
 
 #[test]
-fn a_type_that_a_schema_gives_in_an_unusual_way_is_found_or_is_an_error() {
+fn a_type_that_a_schema_gives_in_an_unusual_way_is_found_or_breaks_its_call() {
     for (schema, text, json) in [
         (json!({"$ref": "#/$defs/Partial%3CPoint%3E"}), "{}", "{}"),
-        (json!({"$ref": "#/$defs/missing"}), "{}", "!"),
-        (json!({"anyOf": [{"$ref": "#anchor"}, {"type": "null"}]}), "{}", "!"),
+        (json!({"$ref": "#/$defs/missing"}), "{}", "?"),
+        (json!({"anyOf": [{"$ref": "#anchor"}, {"type": "null"}]}), "{}", "?"),
         (json!({"$ref": "point.json", "type": "object"}), "{}", "{}"),
         (json!({"type": "INTEGER"}), "12", "12"),
         (json!({"type": "double"}), "1.50", "1.50"),
@@ -157,7 +160,7 @@ fn a_type_that_a_schema_gives_in_an_unusual_way_is_found_or_is_an_error() {
         (json!({"type": "Optional[str]"}), "94110", r#""94110""#),
         (json!({"type": "int | str"}), "abc", r#""abc""#),
         (json!({"type": "dict[str, int | str] | None"}), "{}", "{}"),
-        (json!({"type": "date"}), "20270108", "!"),
+        (json!({"type": "date"}), "20270108", "?"),
         (json!({"type": "date"}), "2027-01-08", r#""2027-01-08""#),
         (json!({"prefixItems": [{}]}), "[1]", "[1]"),
         (json!({"additionalProperties": {}}), "{}", "{}"),
@@ -172,7 +175,7 @@ fn a_type_that_a_schema_gives_in_an_unusual_way_is_found_or_is_an_error() {
 }
 
 #[test]
-fn a_type_that_depends_on_another_argument_is_found_or_is_an_error() {
+fn a_type_that_depends_on_another_argument_is_found_or_breaks_its_call() {
     let x = |kind| json!({"properties": {"x": {"type": kind}}});
     let case = |tag, kind| json!({"properties": {"k": {"const": tag}, "x": {"type": kind}}});
     let union = json!({"oneOf": [case("s", "string"), case("n", "number")]});
@@ -180,8 +183,8 @@ fn a_type_that_depends_on_another_argument_is_found_or_is_an_error() {
         (&union, [("k", "s"), ("x", "94110")], r#"{"k": "s", "x": "94110"}]"#),
         (&union, [("k", "n"), ("x", "1.10")], r#"{"k": "n", "x": 1.10}]"#),
         (&union, [("x", "94110"), ("k", "n")], r#"{"x": 94110, "k": "n"}]"#),
-        (&union, [("x", "94110"), ("k", "s")], "!"),
-        (&union, [("x", "1.10"), ("k", "n")], "!"),
+        (&union, [("x", "94110"), ("k", "s")], "?"),
+        (&union, [("x", "1.10"), ("k", "n")], "?"),
         (&json!({"if": {}, "then": x("integer")}), [("k", "n"), ("x", "5")], r#""x": 5}]"#),
         (&json!({"dependentSchemas": {"k": x("integer")}}), [("k", "n"), ("x", "5")], ": 5}]"),
         (&json!({"unevaluatedProperties": {"type": "integer"}}), [("k", "1"), ("x", "5")], ": 5}]"),
@@ -196,19 +199,19 @@ fn a_type_that_depends_on_another_argument_is_found_or_is_an_error() {
 }
 
 #[test]
-fn a_tag_that_comes_after_two_misread_values_is_an_error() {
+fn a_tag_that_comes_after_two_misread_values_breaks_its_call() {
     let case = |tag, kind| json!({"properties": {"k": {"const": tag}}, "additionalProperties": {"type": kind}});
     let tools =
         Some(tools(QWEN, json!({"oneOf": [case("s", "string"), case("n", "number")]}), false));
     let call = qwen("1\n</parameter>\n<parameter=y>\n2\n</parameter>\n<parameter=k>\ns");
     assert_eq!(
         read(Setup { tools, ..Setup::default() }, &call),
-        r#"[w {"x": 1, "y": 2, "k": "s"!"#
+        r#"[w {"x": 1, "y": 2, "k": "s"?"#
     );
 }
 
 #[test]
-fn a_tag_that_comes_after_two_misread_values_of_three_is_an_error() {
+fn a_tag_that_comes_after_two_misread_values_of_three_breaks_its_call() {
     let case = |tag, kind| {
         let properties = json!({"k": {"const": tag}, "z": {"type": ["string", "number"], "not": {"const": "3"}}});
         json!({"properties": properties, "additionalProperties": {"type": kind}})
@@ -218,7 +221,7 @@ fn a_tag_that_comes_after_two_misread_values_of_three_is_an_error() {
     let call = qwen(&["1", "y>\n2", "z>\n3", "k>\ns"].join("\n</parameter>\n<parameter="));
     assert_eq!(
         read(Setup { tools, ..Setup::default() }, &call),
-        r#"[w {"x": 1, "y": 2, "z": 3, "k": "s"!"#
+        r#"[w {"x": 1, "y": 2, "z": 3, "k": "s"?"#
     );
 }
 
@@ -230,7 +233,7 @@ fn a_guess_before_a_tag_rules_out_no_branch() {
         let setup = Setup { tools: Some(tools(QWEN, union, false)), ..Setup::default() };
         let values = [text, &format!("y>\n{text}"), &format!("k>\n{tag}")];
         let read = read(setup, &qwen(&values.join("\n</parameter>\n<parameter=")));
-        assert!(read.ends_with('!'), "{read}");
+        assert!(read.ends_with('?'), "{read}");
     }
 }
 
@@ -241,7 +244,7 @@ fn another_fault_in_a_call_hides_no_misreading_and_makes_none() {
         json!({"oneOf": [case("s", "string"), case("n", "number")], "required": ["absent"]});
     let plain =
         json!({"properties": {"x": {"type": ["string", "number"]}}, "required": ["absent"]});
-    for (schema, shown) in [(union, "!"), (plain, "}]")] {
+    for (schema, shown) in [(union, "?"), (plain, "}]")] {
         let setup = Setup { tools: Some(tools(QWEN, schema, false)), ..Setup::default() };
         let read = read(setup, &qwen("94110\n</parameter>\n<parameter=k>\ns"));
         assert!(read.ends_with(shown), "{read}");
@@ -259,8 +262,8 @@ fn a_number_whose_last_digit_python_rounds_to_even_is_a_number() {
 fn no_part_of_a_types_name_is_passed_over() {
     for (name, text, shown) in [
         ("list[int] | str | dict[str,int]", "12", r#""12"}]"#),
-        ("string[2]", r#"["a", "b"]"#, "!"),
-        ("string[]?", r#"["a", "b"]"#, "!"),
+        ("string[2]", r#"["a", "b"]"#, "?"),
+        ("string[]?", r#"["a", "b"]"#, "?"),
     ] {
         let tools = Some(tools(QWEN, json!({"properties": {"x": {"type": name}}}), false));
         let read = read(Setup { tools, ..Setup::default() }, &qwen(text));
@@ -270,7 +273,7 @@ fn no_part_of_a_types_name_is_passed_over() {
 
 #[test]
 fn a_stop_string_ends_a_call_only_if_it_is_the_markup_that_follows_one() {
-    for (stop, shown) in [("</tool_call>", "}]"), ("\n</tool", "}]"), ("Stop", "!"), ("\n", "!")] {
+    for (stop, shown) in [("</tool_call>", "}]"), ("\n</tool", "}]"), ("Stop", "?"), ("\n", "?")] {
         let text = qwen("a").replace("\n</tool_call>", "");
         let (pieces, result) = parse(calling(QWEN), &text, End::StopString(stop));
         assert_eq!(show(&pieces, &result), format!(r#"[w {{"x": "a"{shown}"#));
@@ -306,22 +309,22 @@ fn a_value_may_be_xml_with_the_formats_closing_tags() {
 
 #[test]
 fn a_call_whose_value_quotes_its_whole_ending_is_never_ended() {
-    assert_eq!(read(calling(QWEN), &qwen(&format!("a{QWEN_END}b"))), r#"[w {"x": "a"!"#);
+    assert_eq!(read(calling(QWEN), &qwen(&format!("a{QWEN_END}b"))), r#"[w {"x": "a"?"#);
     let glm = "<tool_call>w<arg_key>x</arg_key><arg_value>a</arg_value></tool_call>";
     assert_eq!(
         read(calling("glm47"), &format!("{glm}b</arg_value></tool_call>")),
-        r#"[w {"x": "a"!"#
+        r#"[w {"x": "a"?"#
     );
     let (pieces, result) = parse(calling("glm47"), &format!("{glm}</arg_"), End::Length);
     assert_eq!(show(&pieces, &result), r#"[w {"x": "a"</arg_"#);
 }
 
 #[test]
-fn a_name_that_its_tag_would_cut_is_an_error() {
+fn a_name_that_its_tag_would_cut_breaks_its_call() {
     let tools = Some(tools(QWEN, json!({"properties": {"x>y": {}}}), false));
     assert_eq!(
         read(Setup { tools, ..Setup::default() }, &qwen("a").replace("=x", "=x>y")),
-        "[w {!"
+        "[w {?"
     );
 }
 
@@ -341,7 +344,7 @@ fn text_and_arguments_come_as_they_are_written() {
 }
 
 #[test]
-fn what_is_not_quite_a_call_is_content_or_an_error() {
+fn what_is_not_quite_a_call_comes_as_it_was_written() {
     let kimi = |id: &str| {
         let call =
             format!("<|tool_call_begin|>{id}<|tool_call_argument_begin|>{{}}<|tool_call_end|>");
@@ -350,37 +353,63 @@ fn what_is_not_quite_a_call_is_content_or_an_error() {
     for (format, text, shown) in [
         ("hermes", "Use <tool_call> and </tool_call>.".into(), "Use <tool_call> and </tool_call>."),
         ("hermes", hermes("{}").replace("\n</tool_call>", ""), "[w {}]"),
-        ("hermes", hermes(r#"{"x": NaN}"#), r#"[w {"x": NaN!"#),
-        ("hermes", hermes(r#"{"x": {"a": 1, "\u0061": 2}}"#), r#"[w {"x": {"a": 1, "\u0061"!"#),
-        ("hermes", hermes(r#"{}, "note": 1"#), "[w {!"),
+        ("hermes", hermes(r#"{"x": NaN}"#), r#"[w {"x": NaN}?"#),
+        ("hermes", hermes(r#"{"x": "echo "a""}"#), r#"[w {"x": "echo "a""}?"#),
+        ("hermes", hermes(r#"{"x": "a"}}"#), r#"[w {"x": "a"}}?"#),
+        ("hermes", hermes(r#"{"x": {}"#), "[w {\"x\": {}}\n</tool_call>?"),
+        ("hermes", hermes(r#"{"x": "a}"#), "[w {\"x\": \"a}}\n</tool_call>?"),
+        ("hermes", hermes(r#""{}""#), r#"[w "{}"?"#),
+        ("hermes", hermes(r#"{"a": 1, "\u0061": 2}"#), r#"[w {"a": 1, "\u0061": 2}?"#),
+        ("hermes", hermes(r#"{}, "note": 1"#), r#"[w {}, "note": 1?"#),
+        (
+            "hermes",
+            "<tool_call>{'name': 'w'}</tool_call>".into(),
+            "<tool_call>{'name': 'w'}</tool_call>",
+        ),
+        ("glm47", "Use <tool_call> for that.".into(), "Use <tool_call> for that."),
+        ("mistral", "[TOOL_CALLS]w[ARGS]x=1".into(), "[w x=1?"),
+        ("llama3_json", r#"{"name": "Ann", "age": 7}"#.into(), r#"{"name": "Ann", "age": 7}"#),
+        ("llama3_json", r#"{"name": "w", "parameters": {}}; so"#.into(), "[w {}]; so"),
+        ("pythonic", "Try [w(x=1)]".into(), "Try [w(x=1)]"),
+        ("pythonic", "[str(x) for x in y]".into(), "[str(x) for x in y]"),
+        ("pythonic", "[w(x=y)]".into(), r#"[w {"x": y?"#),
+        (
+            "gemma4",
+            "<|tool_call>call:w{x:<|\"|>a}<tool_call|>".into(),
+            r#"[w {"x": "a}<tool_call|>?"#,
+        ),
         ("hermes", hermes("{}").replace("\"w\"", "\"files.get-all\""), "[files.get-all {}]"),
-        ("hermes", hermes("{}").replace("\"w\"", "\"a, b\""), "!"),
+        ("hermes", hermes("{}").replace("\"w\"", "\"a, b\""), &hermes("{}").replace('w', "a, b")),
         ("hermes", r#"<tool_call>{"id": "7", "name": "w"}</tool_call>"#.into(), "[7 {}]"),
         ("kimi_k2", kimi("functions.w:3"), "[functions.w:3 {}]"),
-        ("kimi_k2", kimi("call_5f0c"), "!"),
-        ("kimi_k2", kimi("w:0") + "<|tool_calls_section_begin|>", "[w:0 {}]!"),
+        ("kimi_k2", kimi("call_5f0c"), &kimi("call_5f0c")),
+        (
+            "kimi_k2",
+            kimi("w:0") + "<|tool_calls_section_begin|>",
+            "[w:0 {}]<|tool_calls_section_begin|>",
+        ),
         (QWEN, qwen("a").replace("<tool_call>", ""), r#"[w {"x": "a"}]"#),
         (
             QWEN,
             qwen("a").replace("</parameter>", ""),
-            r#"[w {"x": "a\n\n</function>\n</tool_call>!"#,
+            r#"[w {"x": "a\n\n</function>\n</tool_call>?"#,
         ),
-        (QWEN, "Write <function=w></function>".into(), "Write [w {!"),
+        (QWEN, "Write <function=w></function>".into(), "Write [w {?"),
     ] {
         assert_eq!(read(calling(format), &text), shown, "{text}");
     }
 }
 
 #[test]
-fn tool_choice_and_parallel_tool_calls_are_enforced() {
+fn a_call_that_the_request_forbids_is_content() {
     let (call, named) = (hermes("{}"), |name: &str| Choice::Named(name.into()));
     let list = r#"[{"name": "w", "parameters": {"x": 1}}, {"parameters": {}, "name": "w"}]"#;
     let own = CallFormat::named("hermes").unwrap();
     for (format, choice, allows_parallel_calls, text, shown) in [
-        (own, Choice::Required, true, "Hi", "Hi!"),
-        (own, named("v"), true, &call, "!"),
+        (own, Choice::Required, true, "Hi", "Hi"),
+        (own, named("v"), true, &call, &call),
         (own, named("w"), true, &call, "[w {}]"),
-        (own, Choice::Auto, false, &call.repeat(2), "[w {}]!"),
+        (own, Choice::Auto, false, &call.repeat(2), &format!("[w {{}}]{call}")),
         (&CallFormat::JSON_LIST, Choice::Required, true, list, r#"[w {"x": 1}][w {}]"#),
         (&CallFormat::JSON_ARGUMENTS, named("w"), true, r#" {"x": "}"}"#, r#"[w {"x": "}"}]"#),
     ] {
@@ -391,12 +420,12 @@ fn tool_choice_and_parallel_tool_calls_are_enforced() {
 }
 
 #[test]
-fn reasoning_has_one_reading_or_is_an_error() {
+fn reasoning_ends_at_the_first_tag_that_ends_it() {
     let call = hermes("{}");
     for (begins_in, text, shown) in [
         (BeginsIn::Reasoning, "a</think>b".into(), "(a)b".into()),
         (BeginsIn::Reasoning, "<think>a<think>b".into(), "(a<think>b)".into()),
-        (BeginsIn::Reasoning, "a</think>b</think>c".into(), "(a)b!".into()),
+        (BeginsIn::Reasoning, "a</think>b</think>c".into(), "(a)b</think>c".into()),
         (BeginsIn::Reasoning, format!("a{call}b</think>c"), format!("(a{call}b)c")),
         (BeginsIn::Reasoning, format!("a{call}"), "(a)[w {}]".into()),
         (BeginsIn::OpenReasoning, format!("{call}b</think>c"), format!("({call}b)c")),
@@ -408,7 +437,8 @@ fn reasoning_has_one_reading_or_is_an_error() {
         assert_eq!(read(reasoning(begins_in, calling("hermes")), &text), shown);
     }
     let unended = format!("a{}", hermes(r#"{"x": "</think>"}"#));
-    assert!(read(reasoning(BeginsIn::Reasoning, calling("hermes")), &unended).ends_with('!'));
+    let shown = format!("({})", unended.replace("</think>", ")")).replace(">)", ">");
+    assert_eq!(read(reasoning(BeginsIn::Reasoning, calling("hermes")), &unended), shown);
 }
 
 #[test]
@@ -432,7 +462,9 @@ fn hidden_reasoning_that_is_cut_off_is_no_content() {
 fn hidden_reasoning_with_no_tag_that_is_cut_off_is_no_content() {
     let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
     let setup = reasoning(BeginsIn::Either, setup);
-    for (end, shown) in [(End::Length, "(Hmm)"), (End::StopString("b"), "!"), (End::Stop, "Hmm")] {
+    for (end, shown) in
+        [(End::Length, "(Hmm)"), (End::StopString("b"), "(Hmm)"), (End::Stop, "Hmm")]
+    {
         let (pieces, result) = parse(setup.clone(), "Hmm", end);
         assert_eq!(show(&pieces, &result), shown);
     }
@@ -471,7 +503,7 @@ fn a_tokens_name_does_not_end_reasoning_and_only_a_call_keeps_a_special_one() {
     parser.push_reasoning_end(pieces).unwrap();
     parser.push(r#""}}</tool_call>"#, pieces).unwrap();
     let result = parser.push_reasoning_end(pieces);
-    assert_eq!(show(pieces, &result), r#"(a</think>b)[w {"x": "<|im_start|></think>"}]!"#);
+    assert_eq!(show(pieces, &result), r#"(a</think>b)[w {"x": "<|im_start|></think>"}]</think>"#);
 }
 
 /// A parser that read its text again for each character would take hours over these.
@@ -537,9 +569,92 @@ fn a_text_that_two_answers_share_is_read_as_documented() {
 }
 
 #[test]
-fn a_stop_string_fails_an_answer_that_nothing_can_vouch_for() {
-    let setup = Setup { constraint: Some(Constraint::Grammar), ..Setup::default() };
-    assert!(parse(setup, "yes", End::StopString("\n")).1.is_err());
-    let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
-    assert!(parse(reasoning(BeginsIn::Either, setup), "Yes", End::StopString(".")).1.is_err());
+fn a_model_that_always_tags_its_reasoning_streams_any_other_text() {
+    let format = ReasoningFormat::named("minimax_m3").unwrap();
+    for (begins_in, text, shown) in [
+        (BeginsIn::Either, "Hi", "Hi"),
+        (BeginsIn::Either, "</mm:think>Hi", "Hi"),
+        (BeginsIn::Either, "Use </mm:think>", "Use </mm:think>"),
+        (BeginsIn::Body, "<mm:think>Hm", "(Hm)"),
+        (BeginsIn::OpenReasoning, "Hm</mm:think>Hi", "(Hm)Hi"),
+    ] {
+        let reasoning = Some(Reasoning { format, begins_in, ends_at_token: false });
+        let (mut parser, pieces) =
+            (Parser::new(Setup { reasoning, ..Setup::default() }), &mut Vec::new());
+        let result = parser.push(text, pieces);
+        assert_eq!(show(pieces, &result), shown);
+    }
+}
+
+#[test]
+fn the_arguments_of_each_family_come_as_they_are_written() {
+    for (format, text) in [
+        ("gemma4", r#"<|tool_call>call:w{x:<|"|>if a"#),
+        (
+            "kimi_k3",
+            r#"<|open|>call tool="w" index="1"<|sep|><|open|>argument key="x" type="string"<|sep|>if a"#,
+        ),
+        ("llama3_json", r#"{"name": "w", "parameters": {"x": "if a"#),
+        ("llama4_pythonic", "[w(x='if a"),
+        ("minimax_m3", r#"]<]minimax[>[<invoke name="w">]<]minimax[>[<x>if a"#),
+        ("mistral", r#"[TOOL_CALLS]w[ARGS]{"x": "if a"#),
+    ] {
+        let (mut parser, pieces) = (Parser::new(calling(format)), &mut Vec::new());
+        let result = parser.push(text, pieces);
+        assert_eq!(show(pieces, &result), r#"[w {"x": "if a"#, "{format}");
+    }
+}
+
+#[test]
+fn kimi_k3s_names_are_unescaped_and_its_wrappers_are_no_content() {
+    let call = r#"<|open|>tools<|sep|><|open|>call tool="w" index="1"<|sep|><|open|>argument key="a&amp;&quot;" type="null"<|sep|>null<|close|>argument<|sep|><|close|>call<|sep|><|close|>tools<|sep|>"#;
+    let text = format!("Hi<|close|>response<|sep|>{call}<|close|>message<|sep|>");
+    assert_eq!(read(calling("kimi_k3"), &text), r#"Hi[w {"a&\"": null}]"#);
+}
+
+/// In each text, `«a»` is the special token `<|a|>`.
+#[test]
+fn each_message_of_harmony_is_what_its_header_says() {
+    let call = "«channel»commentary to=functions.w «constrain»json«message»";
+    for (is_strict, text, end, shown) in [
+        (false, "«channel»final«message»Use <|end|>«x».".to_owned(), End::Stop, "Use <|end|>."),
+        (
+            false,
+            "«channel»analysis«message»a«end»«start»assistant«channel»fin".into(),
+            End::Length,
+            "(a)",
+        ),
+        (
+            false,
+            "«channel»final«message»a«end»«start»assistant«channel»analysis«message»b".into(),
+            End::Stop,
+            "a(b)",
+        ),
+        (false, "Hi«end»«start»user«message»Ho".into(), End::Stop, "Hi<|start|>user<|message|>Ho"),
+        (
+            false,
+            " to=python«channel»analysis«message»print(1)".into(),
+            End::Stop,
+            "[python print(1)?",
+        ),
+        (false, format!("{call}{{\"x\": {{}}}}"), End::Stop, r#"[w {"x": {}}]"#),
+        (false, format!("{call}{{\"x\": {{}}"), End::Length, r#"[w {"x": {"#),
+        (false, format!("{call}{{\"x\": a}}"), End::Stop, r#"[w {"x": a}?"#),
+        (true, format!("{call}{{\"y\": 1}}"), End::Stop, r#"[w {"y": 1!"#),
+    ] {
+        let format = ReasoningFormat::named("openai_gptoss").unwrap();
+        let reasoning =
+            Some(Reasoning { format, begins_in: BeginsIn::Either, ends_at_token: false });
+        let tools = Some(tools("openai", json!({"required": ["x"]}), is_strict));
+        let (mut parser, pieces) =
+            (Parser::new(Setup { reasoning, tools, ..Setup::default() }), &mut Vec::new());
+        for (index, part) in str::split(&text, ['«', '»']).enumerate() {
+            match index % 2 {
+                0 => parser.push(part, pieces).unwrap(),
+                _ => parser.push_special(&format!("<|{part}|>"), pieces).unwrap(),
+            }
+        }
+        let result = parser.finish(end, pieces);
+        assert_eq!(show(pieces, &result), shown);
+    }
 }

@@ -71,7 +71,8 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
         conversation.0.last().is_some_and(|it| it.role == "assistant" && it.tool_calls.is_empty());
     body.put_messages(conversation, is_continued);
 
-    body.nest_tools()?;
+    let functions = body.take("tools")?.unwrap_or_default();
+    body.put_tools(functions);
     if let Some(choice) = body.take::<ToolChoice>("tool_choice")? {
         match (choice.name, &*choice.r#type) {
             (Some(name), _) => body.put_named_choice(&name),

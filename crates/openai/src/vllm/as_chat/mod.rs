@@ -6,9 +6,11 @@
 
 pub(super) mod messages;
 pub(super) mod responses;
+mod tools;
 
 use std::collections::BTreeMap;
 
+use baton_parser::ToolKind;
 use serde::de::DeserializeOwned;
 use serde::ser::{SerializeSeq, Serializer};
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,16 @@ type Result<T, E = serde_json::Error> = std::result::Result<T, E>;
 pub(super) struct Body {
     fields: BTreeMap<String, Box<RawValue>>,
     needs_system_first: bool,
+    given: GivenTools,
+}
+
+/// What a chat cannot say of a request's tools.
+#[derive(Default)]
+pub(super) struct GivenTools {
+    /// By their names in the chat.
+    pub(super) kinds: BTreeMap<String, ToolKind>,
+    /// The chat has only those in `allowed_tools`.
+    pub(super) are_only_allowed: bool,
 }
 
 /// A chat's `messages`.
@@ -44,7 +56,7 @@ struct Message {
 #[derive(Default)]
 struct Texts(Vec<String>);
 
-/// A chat's `function`, and a response's tool.
+/// A chat's `function`.
 #[derive(Deserialize, Serialize)]
 struct Function {
     name: String,
@@ -66,11 +78,15 @@ struct NamedSchema {
 
 impl Body {
     pub(super) fn new(checked: &[u8], needs_system_first: bool) -> Result<Self> {
-        Ok(Self { fields: serde_json::from_slice(checked)?, needs_system_first })
+        Ok(Self {
+            fields: serde_json::from_slice(checked)?,
+            needs_system_first,
+            given: GivenTools::default(),
+        })
     }
 
-    pub(super) fn into_json(self) -> Vec<u8> {
-        serde_json::to_vec(&self.fields).expect("it is JSON")
+    pub(super) fn into_parts(self) -> (Vec<u8>, GivenTools) {
+        (serde_json::to_vec(&self.fields).expect("it is JSON"), self.given)
     }
 
     fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
@@ -94,17 +110,16 @@ impl Body {
     }
 
     /// A chat nests each function in its tool. Schemas keep their order.
-    fn nest_tools(&mut self) -> Result<()> {
+    fn put_tools(&mut self, functions: Vec<Function>) {
         #[derive(Serialize)]
         struct Tool {
             r#type: &'static str,
             function: Function,
         }
-        if let Some(functions) = self.take::<Vec<Function>>("tools")? {
+        if !functions.is_empty() {
             let tools = functions.into_iter().map(|function| Tool { r#type: "function", function });
             self.put("tools", &Vec::from_iter(tools));
         }
-        Ok(())
     }
 
     fn put_named_choice(&mut self, name: &str) {

@@ -2,10 +2,11 @@
 
 use serde::Deserialize;
 use serde::de::Error;
-use serde_json::Result;
 use serde_json::value::RawValue;
+use serde_json::{Result, json};
 
-use super::{Body, Conversation, Function, Message, is_string, read, texts, texts_if_any};
+use super::tools::{self, flat_name};
+use super::{Body, Conversation, Message, is_string, read, texts, texts_if_any};
 
 /// The word in `include` that asks for them.
 pub(in crate::vllm) const LOGPROBS: &str = "message.output_text.logprobs";
@@ -23,6 +24,7 @@ struct Item {
     call_id: String,
     namespace: Option<String>,
     name: String,
+    #[serde(alias = "input")]
     arguments: String,
 }
 
@@ -59,12 +61,7 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
     }
     body.put_messages(conversation, is_continued);
 
-    body.nest_tools()?;
-    match body.take::<Box<RawValue>>("tool_choice")? {
-        Some(word) if is_string(&word) => body.put("tool_choice", &word),
-        Some(function) => body.put_named_choice(&read::<Function>(&function)?.name),
-        None => {}
-    }
+    tools::rewrite(body)?;
     match body.take::<Text>("text")?.and_then(|it| it.format) {
         Some(format) if read::<Item>(&format)?.r#type == "json_schema" => {
             body.put_schema(read(&format)?);
@@ -87,11 +84,17 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
 fn add(conversation: &mut Conversation, item: Item) -> Result<()> {
     let content = texts_if_any(item.content.as_deref())?;
     match &*item.r#type {
-        "function_call" => {
-            let name = item.namespace.map_or(String::new(), |it| it + "__") + &item.name;
-            turn(conversation, |_| true).add_call(&item.call_id, &name, &item.arguments);
+        kind @ ("function_call" | "custom_tool_call") => {
+            let name = flat_name(item.namespace.as_deref(), &item.name);
+            let arguments = match kind {
+                "function_call" => item.arguments,
+                _ => json!({"input": item.arguments}).to_string(),
+            };
+            turn(conversation, |_| true).add_call(&item.call_id, &name, &arguments);
         }
-        "function_call_output" => conversation.push_result(item.call_id, content),
+        "function_call_output" | "custom_tool_call_output" => {
+            conversation.push_result(item.call_id, content)
+        }
         "reasoning" => {
             let summary = texts_if_any(item.summary.as_deref())?;
             let text = if content.is_empty() { summary } else { content }.join("\n");

@@ -13,6 +13,8 @@ use crate::schema::{Allowed, Types};
 
 pub(crate) struct Value {
     name: String,
+    /// How many objects and arrays are open around it.
+    depth: usize,
     types: Types,
     /// Strings that the schema lists. They stay strings, whatever they look like.
     listed: Vec<String>,
@@ -35,6 +37,7 @@ impl Value {
     /// that it is JSON.
     pub(crate) fn new(
         name: &str,
+        depth: usize,
         Allowed { types, listed, is_unknown }: Allowed,
         marked: Marked,
         notation: Notation,
@@ -47,6 +50,7 @@ impl Value {
         };
         Self {
             name: name.to_owned(),
+            depth,
             types,
             listed,
             is_type_unknown: is_unknown && marked != Marked::Json,
@@ -75,7 +79,11 @@ impl Value {
             State::String => call.write(&json::escaped(text), pieces),
             State::Container(python) => {
                 let text = &python.rewrite(text);
-                let taken = if call.depth() > 1 { call.write_until(1, text, pieces)? } else { 0 };
+                let taken = if call.depth() > self.depth {
+                    call.write_until(self.depth, text, pieces)?
+                } else {
+                    0
+                };
                 let is_padding = text[taken..].trim_start_matches(WHITESPACE).is_empty();
                 if is_padding { Ok(()) } else { Err(self.mistyped()) }
             }
@@ -99,7 +107,9 @@ impl Value {
     pub(crate) fn end(&mut self, call: &mut Call, pieces: &mut Pieces) -> Result<(), Error> {
         match &self.state {
             State::String => call.write("\"", pieces),
-            State::Container(python) if call.depth() == 1 && python.held().is_empty() => Ok(()),
+            State::Container(python) if call.depth() == self.depth && python.held().is_empty() => {
+                Ok(())
+            }
             State::Container(_) => Err(self.mistyped()),
             State::Undecided(text) if self.types.has(Types::STRING) => {
                 if let Some(json) = self.as_json(text) {
@@ -108,10 +118,10 @@ impl Value {
                             format!("the type of the argument `{:.64}` is not known", self.name);
                         return Err(Error::new(why));
                     }
-                    call.other_readings.push((self.name.clone(), text.as_str().into()));
+                    self.note_other_reading(text.as_str().into(), call);
                     return call.write(&json, pieces);
                 } else if let Ok(other) = serde_json::from_str(&Python::rewrite_whole(text)) {
-                    call.other_readings.push((self.name.clone(), other));
+                    self.note_other_reading(other, call);
                 }
                 self.begin_string(call, pieces)?;
                 call.write("\"", pieces)
@@ -121,6 +131,10 @@ impl Value {
                 if json::is_valid(&json) { call.write(&json, pieces) } else { Err(self.mistyped()) }
             }
         }
+    }
+
+    fn note_other_reading(&self, other: serde_json::Value, call: &mut Call) {
+        call.other_readings.extend((self.depth == 1).then(|| (self.name.clone(), other)));
     }
 
     fn begin_string(&mut self, call: &mut Call, pieces: &mut Pieces) -> Result<(), Error> {

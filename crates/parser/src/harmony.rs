@@ -1,0 +1,180 @@
+//! Reads an answer of gpt-oss, which is a list of messages. Each one's header says what it is.
+//!
+//! ```text
+//! <|channel|>analysis<|message|>reasoning<|end|>
+//! <|start|>assistant<|channel|>commentary to=functions.edit <|constrain|>json<|message|>{"a": 1}
+//! ```
+//!
+//! Only special tokens are markup, so no text has two readings.
+
+use std::mem;
+
+use crate::call::Call;
+use crate::json;
+use crate::offsets::Offsets;
+use crate::pattern::{Text, WHITESPACE};
+use crate::pieces::{End, Error, Piece, Pieces};
+use crate::schema::Budget;
+use crate::tools::Tools;
+
+/// Anything longer is content.
+const HEADER_BYTES_MAX: usize = 1024;
+
+/// A header with any other word, but for its recipient, is content.
+#[rustfmt::skip]
+const WORDS: &[&str] = &[
+    "", "|start|", "|channel|", "|constrain|", "|message|",
+    "assistant", "analysis", "commentary", "final", "json", "code",
+];
+
+pub(crate) struct Harmony {
+    tools: Option<Tools>,
+    /// The engine holds no call to a grammar.
+    is_free: bool,
+    message: Message,
+    /// The latest message so far, while it is in its header or is a call.
+    written: String,
+    pub(crate) calls: usize,
+    /// Where the content was in the answer.
+    pub(crate) offsets: Offsets,
+    budget: Budget,
+}
+
+enum Message {
+    Header,
+    Reasoning,
+    Content,
+    /// With where its arguments begin in what is written, and how far they have gone out.
+    Call {
+        name: String,
+        start: usize,
+        sent: usize,
+    },
+}
+
+impl Harmony {
+    pub(crate) fn new(tools: Option<Tools>, is_free: bool) -> Self {
+        let (offsets, budget) = (Offsets::default(), Budget::new());
+        let (message, written) = (Message::Header, String::new());
+        Self { tools, is_free, message, written, calls: 0, offsets, budget }
+    }
+
+    pub(crate) fn push(&mut self, Text { rest: text, at, .. }: Text, pieces: &mut Pieces) {
+        if let Message::Reasoning = self.message {
+            return pieces.push(Piece::Reasoning(text.into()));
+        }
+        self.written.push_str(text);
+        match &mut self.message {
+            Message::Header if may_be_header(&self.written) => {}
+            // Its last brace is held back, since a client may run a call as soon as its arguments parse.
+            Message::Call { sent, .. } => {
+                let kept = text.trim_end_matches(|it| it == '}' || WHITESPACE.contains(&it)).len();
+                if kept > 0 {
+                    let end = self.written.len() - text.len() + kept;
+                    pieces
+                        .push(Piece::Arguments(self.written[mem::replace(sent, end)..end].into()));
+                }
+            }
+            _ => self.release_content(at + text.len(), pieces),
+        }
+    }
+
+    /// `end` is where its name ends in the answer.
+    pub(crate) fn push_special(
+        &mut self,
+        name: &str,
+        end: usize,
+        pieces: &mut Pieces,
+    ) -> Result<(), Error> {
+        let text = Text { rest: name, at: end - name.len(), is_all: false };
+        if ["<|end|>", "<|call|>", "<|return|>", "<|start|>"].contains(&name) {
+            self.end_message(End::Stop, text.at, pieces)?;
+            self.written.extend(Some(name).filter(|&it| it == "<|start|>"));
+        } else if let Message::Header | Message::Call { .. } = self.message {
+            self.push(text, pieces);
+            if name == "<|message|>" && matches!(self.message, Message::Header) {
+                self.read_header(end, pieces);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_header(&mut self, end: usize, pieces: &mut Pieces) {
+        let header = mem::take(&mut self.written);
+        let words = header.split(['<', '>', ' ']);
+        let recipient = words.clone().find_map(|it| it.strip_prefix("to="));
+        let name = recipient.map(|it| it.strip_prefix("functions.").unwrap_or(it).to_owned());
+        let is_allowed = |name| self.tools.as_ref().is_some_and(|it| it.allow(name, self.calls));
+        let is_known = words.clone().filter(|it| !WORDS.contains(it)).count() == name.iter().len();
+        let channel = words.filter(|it| !it.is_empty()).skip_while(|&it| it != "|channel|").nth(1);
+        match (&name, channel.filter(|_| is_known)) {
+            (Some(name), _) if is_known && is_allowed(name) => {
+                self.calls += 1;
+                pieces.push(Piece::CallStart { id: None, name: name.clone() });
+                let (name, start) = (name.clone(), header.len());
+                (self.message, self.written) = (Message::Call { name, start, sent: start }, header);
+            }
+            (None, Some("analysis")) => self.message = Message::Reasoning,
+            (None, Some("final" | "commentary")) => self.message = Message::Content,
+            _ => {
+                self.written = header;
+                self.release_content(end, pieces);
+            }
+        }
+    }
+
+    /// What is written is content, and ends there in the answer.
+    fn release_content(&mut self, end: usize, pieces: &mut Pieces) {
+        self.message = Message::Content;
+        self.offsets.push(end - self.written.len(), self.written.len());
+        pieces.push(Piece::Content(mem::take(&mut self.written)));
+    }
+
+    pub(crate) fn end_message(
+        &mut self,
+        end: End,
+        at: usize,
+        pieces: &mut Pieces,
+    ) -> Result<(), Error> {
+        if matches!(self.message, Message::Header) && !is_start_of_header(&self.written) {
+            self.release_content(at, pieces);
+        }
+        let (message, written) =
+            (mem::replace(&mut self.message, Message::Header), mem::take(&mut self.written));
+        let (Message::Call { name, start, sent }, Some(tools)) = (message, &self.tools) else {
+            return Ok(());
+        };
+        let (mut call, arguments) = (Call::new(&name), written[start..].trim_matches(WHITESPACE));
+        self.budget.earn(arguments.len());
+        let verdict = match arguments.starts_with('{') && json::is_valid(arguments) {
+            true => call.write(arguments, &mut Pieces(&mut Vec::new())),
+            false if end == End::Length => return Ok(()),
+            false => Err(json::malformed()),
+        };
+        let last = match verdict.and_then(|()| call.check(tools, !self.is_free, &mut self.budget)) {
+            Ok(()) => Piece::CallEnd,
+            Err(why) if tools.is_strict(&name) => return Err(why),
+            Err(_) => Piece::BrokenCall(written.clone()),
+        };
+        pieces.push(Piece::Arguments(written[sent..].into()));
+        pieces.push(last);
+        Ok(())
+    }
+}
+
+/// The prompt ends within the first header, just after its role.
+fn may_be_header(text: &str) -> bool {
+    let begins = |start: &str| {
+        let text = text.trim_start();
+        text.starts_with(start) || start.starts_with(text)
+    };
+    text.len() <= HEADER_BYTES_MAX && ["<|", "to="].into_iter().any(begins)
+}
+
+/// Whether the text is only the markup of a usual header, so that nothing is lost without it.
+fn is_start_of_header(text: &str) -> bool {
+    let text = text.strip_prefix("<|start|>").map_or(text, |it| it.trim_start_matches("assistant"));
+    ["analysis", "commentary", "final"]
+        .iter()
+        .any(|it| format!("<|channel|>{it}").starts_with(text))
+}
