@@ -1,6 +1,9 @@
 """Baton's KV cache transfer, as a connector for vLLM.
 
 connector   what vLLM calls, and what goes between its scheduler and its workers
+cuts        which blocks are handed off, for every kind of cache
+saves       when they go to the pool
+loads       when decode asks for them, and why it computes a prompt again
 names       what a page is called
 layout      what two ranks must agree on
 weights     a name for the weights, which is part of that

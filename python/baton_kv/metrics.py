@@ -3,8 +3,10 @@
 They are read at each scrape. vLLM passes on a connector's figures only when it steps, so an idle
 engine would show pages in quarantine long after they had come back. What it passes on here, once,
 is where the sidecars are. With several API servers only one is told, and it tells the others.
+It also passes on the one figure that only the scheduler has: the prompts that decode computed again.
 """
 
+import itertools
 import json
 import os
 from collections.abc import Iterable
@@ -23,21 +25,24 @@ from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
     KVConnectorStats,
 )
 
+from .loads import CAUSES
+
 # A scrape runs on the server's event loop, and a frozen sidecar must not hold that for long.
 SCRAPE_SECONDS_MAX = 0.5
 
 
-class AdminPorts(KVConnectorStats):
-    """`data["admin"]` has each rank's address."""
+class Stats(KVConnectorStats):
+    """`data["admin"]` has each rank's address, and `data["recomputed"]` a cause for each prompt."""
 
     def reset(self) -> None:
         self.data = {}
 
     def aggregate(self, other: KVConnectorStats) -> KVConnectorStats:
-        return other
+        causes = self.data.get("recomputed", []) + other.data.get("recomputed", [])
+        return Stats(self.data | other.data | {"recomputed": causes})
 
     def reduce(self) -> dict[str, int | float]:
-        return {"baton_agents": len(self.data["admin"])}
+        return {"baton_prompts_recomputed": len(self.data.get("recomputed", []))}
 
     def is_empty(self) -> bool:
         return not self.data
@@ -46,6 +51,13 @@ class AdminPorts(KVConnectorStats):
 class SidecarMetrics(KVConnectorPromMetrics, Collector):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
+        self._recomputed: Any = self._counter_cls(
+            name="baton_prompts_recomputed",
+            documentation="Prompts that decode computed again",
+            labelnames=["engine", "cause"],
+        )
+        for engine, cause in itertools.product(self.per_engine_labelvalues, CAUSES):
+            self._recomputed.labels(str(engine), cause)
         self._admin_ports: dict[int, list[str]] = {}
         # Where vLLM's processes leave their metrics for each other, if there are several.
         self._folder = os.environ.get("PROMETHEUS_MULTIPROC_DIR")
@@ -57,6 +69,10 @@ class SidecarMetrics(KVConnectorPromMetrics, Collector):
             MultiProcessCollector.collect = lambda it: [*collect(it), *self.collect()]  # type: ignore[method-assign]
 
     def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
+        for cause in transfer_stats_data["recomputed"]:
+            self._recomputed.labels(str(engine_idx), cause).inc()
+        if "admin" not in transfer_stats_data:
+            return
         self._admin_ports[engine_idx] = transfer_stats_data["admin"]
         if self._folder is not None:
             (draft := Path(self._folder, f"baton-{engine_idx}.draft")).write_text(

@@ -9,9 +9,9 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
 
-# Which half of the work to do, whom to ask, and the figure that prefill has for the answer's usage.
+# Which half of the work to do, whom to ask and for how much, and the figure that prefill has for the answer's usage.
 ROUTERS_KEYS = {"do_remote_decode", "do_remote_prefill", "baton_agents", "baton_salt"}
-ROUTERS_KEYS |= {"remote_prefill_cached_tokens"}
+ROUTERS_KEYS |= {"baton_cut", "remote_prefill_cached_tokens"}
 # How many of a prompt's last tokens are its answer so far.
 LOGGED = "baton_logged"
 # Baton's own worker sends these too.
@@ -30,8 +30,8 @@ class Wanted:
 
     sources: list[str]
     salt: str
-    # What vLLM's own cache has, in whole blocks.
-    cached_tokens: int = 0
+    # How many tokens the source has, if it has said so.
+    cut: int | None = None
 
 
 @dataclass
@@ -52,7 +52,8 @@ def keep_only(keys: Collection[str], params: object) -> None:
 def read_wanted(params: dict[str, Any], ranks: int) -> Wanted:
     sources, salt = params.get("baton_agents", []), params.get("baton_salt", "")
     if _are_addresses(sources, ranks) and _fits(SALT, salt):
-        return Wanted(sources, salt)
+        cut = params.get("baton_cut")
+        return Wanted(sources, salt, cut if type(cut) is int and cut >= 0 else None)
     return Wanted([], "")
 
 

@@ -1,13 +1,14 @@
 """One worker's saves and loads. It runs on the worker's own thread, around each forward pass."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field, replace
 from threading import Thread
 from typing import cast
 
 from .copy import BLOCKS_AT_ONCE, Blocks
+from .cuts import Block
 from .params import Holder
 from .sidecar import Pages, Sidecar, Supervisor, TransferError, log
 
@@ -27,7 +28,7 @@ REPORT_SECONDS = 0.25
 @dataclass
 class Load:
     request: str
-    blocks: list[int]
+    blocks: list[Block]
     names: list[str]
     # The source's sidecar for each rank. Empty if the request names none that will do.
     sources: list[str]
@@ -42,16 +43,17 @@ class Search:
     number: int
     names: list[str]
     holder: Holder | None
+    # It then pins none, and asks only which of them are in the rank's own pool.
+    is_probe: bool = False
 
 
 @dataclass
 class PrefixLoad:
-    """Copies what a search has found into `blocks`, but for its first `skipped` pages."""
+    """Copies pages that a search has found, each by its place in that search, into blocks."""
 
     search: int
     request: str
-    skipped: int
-    blocks: list[int]
+    copies: list[tuple[int, Block]]
 
 
 @dataclass
@@ -60,16 +62,16 @@ class _Fetch:
     sidecar: Sidecar
     id: int
     pages: Future[Pages]
-    # Those that have yet to be filled, from the pages after the first `skipped`.
-    blocks: list[int] = field(default_factory=list)
-    skipped: int = 0
+    # The places of those that have yet to be copied, and their blocks.
+    copies: list[tuple[int, Block]] = field(default_factory=list)
     on_progress: Callable[[], None] | None = None
 
 
 class Rank:
-    def __init__(self, number: int, blocks: Blocks, supervisor: Supervisor) -> None:
-        self.number, self.blocks, self.supervisor = number, blocks, supervisor
-        self._fetches: dict[str, _Fetch] = {}
+    def __init__(self, number: int, groups: list[Blocks], supervisor: Supervisor) -> None:
+        self.number, self.supervisor, self._groups = number, supervisor, groups
+        self._page_bytes = max(it.block_bytes for it in groups)
+        self._loads: dict[str, list[_Fetch]] = {}
         self._searches: dict[int, _Fetch] = {}
         self._unreported_searches: set[int] = set()
         # The answer to the last optional save that was given up.
@@ -77,7 +79,11 @@ class Rank:
         # By their sources.
         self._samples: dict[str, Thread] = {}
 
-    def save(self, blocks_by_name: dict[str, int], is_optional: bool = False) -> None:
+    def clear(self, blocks: list[Block]) -> None:
+        for group, block in blocks:
+            self._groups[group].clear(block)
+
+    def save(self, blocks_by_name: dict[str, Block], is_optional: bool = False) -> None:
         """Copies out the blocks that the pool lacks. vLLM may reuse them as soon as this returns."""
         if not blocks_by_name or (is_optional and self._overdue and not self._overdue.done()):
             return
@@ -91,33 +97,40 @@ class Rank:
         except TransferError as error:
             return log.warning("Baton cannot hand a prompt on: %s", error)
         places = zip(blocks_by_name.values(), pages, strict=True)
-        wanted = {page: block for block, page in places if page is not None}
-        self.blocks.copy_out(list(wanted.values()), pool, list(wanted), _reporter(sidecar))
+        wanted, report = [(page, it) for it, page in places if page is not None], _reporter(sidecar)
+        for group, blocks, its_pages in self._by_group(wanted):
+            group.copy_out(blocks, pool, its_pages, report)
+            # The rest of a smaller group's page is sent too, and was another prompt's.
+            pool[its_pages, group.block_bytes : self._page_bytes] = 0
         sidecar.filled(id)
 
     def begin(self, load: Load) -> None:
         sidecar = self.supervisor.sidecar
         source = load.sources[self.number] if load.sources else ""
         fetch = sidecar.complete if load.reuses else sidecar.fetch
-        self._fetches[load.request] = _Fetch(sidecar, *fetch(load.names, source), load.blocks)
+        copies = list(enumerate(load.blocks))
+        self._loads[load.request] = [_Fetch(sidecar, *fetch(load.names, source), copies)]
 
     def search(self, search: Search) -> None:
         sidecar, it = self.supervisor.sidecar, search.holder
         holder = it and {"address": it.sources[self.number], "wait_ms": it.wait_ms}
-        self._searches[search.number] = _Fetch(sidecar, *sidecar.search(search.names, holder))
+        names = search.names
+        asked = sidecar.probe(names) if search.is_probe else sidecar.search(names, holder)
+        self._searches[search.number] = _Fetch(sidecar, *asked)
         self._unreported_searches.add(search.number)
 
-    def report_searches(self) -> list[tuple[int, int]]:
-        """The searches that have ended since the last call, each with how many pages it holds."""
+    def report_searches(self) -> list[tuple[int, list[int]]]:
+        """The searches that have ended since the last call, each with the places that it found."""
         answers = {number: self._searches[number].pages for number in self._unreported_searches}
         ended = {number: it for number, it in answers.items() if it.done()}
         self._unreported_searches -= ended.keys()
-        return [(key, 0 if it.exception() else len(it.result().ids)) for key, it in ended.items()]
+        found = {number: [] if it.exception() else it.result().ids for number, it in ended.items()}
+        return [(n, [i for i, id in enumerate(ids) if id is not None]) for n, ids in found.items()]
 
     def load_prefix(self, load: PrefixLoad) -> None:
         """From here on it is a fetch that has arrived."""
         found = self._searches.pop(load.search)
-        self._fetches[load.request] = replace(found, blocks=load.blocks, skipped=load.skipped)
+        self._loads.setdefault(load.request, []).append(replace(found, copies=load.copies))
 
     def drop_search(self, number: int) -> None:
         self._unreported_searches.discard(number)
@@ -147,17 +160,16 @@ class Rank:
         Each load ends exactly once. No NIC can reach vLLM's blocks, and no copy is under way between
         two steps, so an abort waits for nothing.
         """
-        ended, failed = aborted & self._fetches.keys(), set()
-        arrived = [id for id, it in self._fetches.items() if it.pages.done() and id not in aborted]
+        ended, failed, loads = aborted & self._loads.keys(), set(), self._loads
+        arrived = [id for id in loads.keys() - aborted if all(it.pages.done() for it in loads[id])]
         until = time.monotonic() + LOAD_SECONDS
-        for request in sorted(arrived, key=lambda it: len(self._fetches[it].blocks)):
-            fetch = self._fetches[request]
-            if error := fetch.pages.exception():
+        for request in sorted(arrived, key=lambda id: sum(len(it.copies) for it in loads[id])):
+            if error := next(filter(None, (it.pages.exception() for it in loads[request])), None):
                 log.warning("Baton did not load %s: %s", request, error)
                 failed.add(request)
-            if error or self._copy_in(fetch, until):
+            if error or all(self._copy_in(it, until) for it in loads[request]):
                 ended.add(request)
-        for fetch in map(self._fetches.pop, ended):
+        for fetch in (it for request in ended for it in loads.pop(request)):
             fetch.sidecar.release(fetch.id)
         return ended, failed
 
@@ -165,12 +177,20 @@ class Rank:
         """Returns whether it is all there."""
         pool, pages = fetch.pages.result()
         fetch.on_progress = on_progress = fetch.on_progress or _reporter(fetch.sidecar)
-        while fetch.blocks and time.monotonic() < until:
-            blocks, fetch.blocks = fetch.blocks[:BLOCKS_AT_ONCE], fetch.blocks[BLOCKS_AT_ONCE:]
-            wanted = pages[fetch.skipped : fetch.skipped + len(blocks)]
-            self.blocks.copy_in(blocks, pool, cast(list[int], wanted), on_progress)
-            fetch.skipped += len(blocks)
-        return not fetch.blocks
+        while fetch.copies and time.monotonic() < until:
+            copies, fetch.copies = fetch.copies[:BLOCKS_AT_ONCE], fetch.copies[BLOCKS_AT_ONCE:]
+            wanted = [(cast(int, pages[place]), block) for place, block in copies]
+            for group, blocks, its_pages in self._by_group(wanted):
+                group.copy_in(blocks, pool, its_pages, on_progress)
+        return not fetch.copies
+
+    def _by_group(
+        self, copies: list[tuple[int, Block]]
+    ) -> Iterator[tuple[Blocks, list[int], list[int]]]:
+        """Takes pages with their blocks. Gives each group that has any, its blocks and their pages."""
+        for number, group in enumerate(self._groups):
+            if its := [(block, page) for page, (it, block) in copies if it == number]:
+                yield group, [block for block, _ in its], [page for _, page in its]
 
 
 def _reporter(sidecar: Sidecar) -> Callable[[], None]:

@@ -149,6 +149,10 @@ class Sidecar:
         """As many of the first pages as can be found, checked. Follow it with `release`."""
         return self._ask(op="search", names=names, holder=holder)
 
+    def probe(self, names: list[str]) -> tuple[int, Future[Pages]]:
+        """Says which of them are in this pool. None is pinned, so none may be read."""
+        return self._ask(op="probe", names=names)
+
     def copying(self) -> None:
         """Says that a slow copy has got further, so that Baton's worker waits for it."""
         self._send(op="copying")

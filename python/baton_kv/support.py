@@ -2,25 +2,19 @@
 
 from typing import Any
 
-import torch
 from vllm import envs
 from vllm.config import VllmConfig
 from vllm.model_executor.layers.attention import PrefillPrefixLMAttention
 from vllm.transformers_utils.config import iter_rope_parameters
-from vllm.v1 import kv_cache_interface
-from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager
-from vllm.v1.kv_cache_interface import (
-    AttentionSpec,
-    KVCacheConfig,
-    KVCacheSpec,
-    KVQuantMode,
-    MLAAttentionSpec,
-)
+from vllm.v1.kv_cache_interface import AttentionSpec, KVCacheConfig, KVCacheSpec, KVQuantMode
 
-# From 0.35 on, a group's manager says which tokens it keeps, and a layer's spec does not.
-FULL_ATTENTION = getattr(kv_cache_interface, "FullAttentionSpec", AttentionSpec), MLAAttentionSpec
-UNQUANTIZED = torch.float32, torch.float16, torch.bfloat16
-CACHE_DTYPES = "auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2"
+from .cuts import KINDS
+
+# The scales of plain FP8 are loaded with the weights, and are in the layout. The formats of sparse
+# MLA and its indexer keep theirs inside the block.
+CACHE_DTYPES = {"auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2"}
+CACHE_DTYPES |= {"fp8_ds_mla", "nvfp4_ds_mla", "mxfp4_mla"}
+QUANTIZATIONS = KVQuantMode.NONE, KVQuantMode.FP8_PER_TENSOR, KVQuantMode.NVFP4_DS_MLA
 
 
 class Unsupported(ValueError):
@@ -28,11 +22,12 @@ class Unsupported(ValueError):
         super().__init__(f"BatonConnector cannot serve with {what}: use another connector")
 
 
-def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
-    """A block must depend on nothing but the prompt up to its end. Returns its size in tokens."""
+def check_support(config: VllmConfig, cache: KVCacheConfig) -> None:
+    """A block must depend on nothing but the prompt up to its end."""
     model, parallel = config.model_config, config.parallel_config
     specs = [it for group in cache.kv_cache_groups for it in _layers(group)]
     attention = [it for it in specs if isinstance(it, AttentionSpec)]
+    managers = {manager_name(it) for it in cache.kv_cache_groups}
     layers = config.compilation_config.static_forward_context.values()
     ropes = {it.get("rope_type", "") for it in iter_rope_parameters(model.hf_text_config)}
     unsupported = {
@@ -54,19 +49,17 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
             any(it == "longrope" or "dynamic" in it for it in ropes)
             and model.using_transformers_backend()
         ),
-        "a KV cache that is not of full attention": (
-            len(cache.kv_cache_groups) != 1
-            or not _keeps_every_token(cache.kv_cache_groups[0])
-            or any(type(it) not in FULL_ATTENTION for it in specs)
-            or any(it.tokens_per_state != 1 for it in attention)
+        f"a KV cache that is kept by {' and '.join(sorted(managers - KINDS.keys()))}": (
+            not managers <= KINDS.keys()
         ),
+        "a KV cache that is in host memory, or is not to be transferred": any(
+            it.host_resident or not it.enable_kv_transfer for it in cache.kv_cache_groups
+        ),
+        "a model that has no KV cache": not specs,
         # Its scales may lie outside the blocks, or be set after a load.
-        "a KV cache that is quantized, other than to FP8 with fixed scales": (
+        "a KV cache that is quantized, other than to FP8 with fixed scales or for sparse MLA": (
             config.cache_config.cache_dtype not in CACHE_DTYPES
-            or not all(_is_unquantized(it) or _is_plain_fp8(it) for it in attention)
-        ),
-        "prefix hits within a block": any(
-            cache.hash_block_size not in (None, it.block_size) for it in specs
+            or any(it.kv_quant_mode not in QUANTIZATIONS for it in attention)
         ),
         # Its sampler reads the temperature from memory that nothing has written.
         "speculative decoding on CPU, which draws wrong tokens": (
@@ -89,23 +82,19 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
     for what, is_used in unsupported.items():
         if is_used:
             raise Unsupported(what)
-    return specs[0].block_size
 
 
-def _is_unquantized(spec: AttentionSpec) -> bool:
-    return spec.kv_quant_mode == KVQuantMode.NONE and spec.dtype in UNQUANTIZED
+def manager_name(group: Any) -> str:
+    """Until 0.34, a group's spec chooses its manager."""
+    if hasattr(group, "manager_cls"):
+        return str(group.manager_cls.__name__)
+    from vllm.v1.kv_cache_spec_registry import KVCacheSpecRegistry
 
-
-def _is_plain_fp8(spec: AttentionSpec) -> bool:
-    """Its scales are loaded with the weights, and are in the layout."""
-    return spec.kv_quant_mode == KVQuantMode.FP8_PER_TENSOR and spec.dtype.itemsize == 1
+    manager = KVCacheSpecRegistry.get_manager_class(spec := _layers(group)[0], group.role)
+    return manager.__name__ if manager else f"the manager of {type(spec).__name__}"
 
 
 def _layers(group: Any) -> list[KVCacheSpec]:
     """Until 0.34, a group has one spec, which holds those of its layers if they differ."""
     holder = getattr(group, "kv_cache_spec", group)
     return list(holder.kv_cache_specs.values()) if hasattr(holder, "kv_cache_specs") else [holder]
-
-
-def _keeps_every_token(group: Any) -> bool:
-    return getattr(group, "manager_cls", FullAttentionManager) is FullAttentionManager

@@ -16,6 +16,7 @@ import pytest
 import torch
 from fleet import BLOCK_TOKENS, MODEL, SECRET
 from safetensors.torch import save_file
+from toy_engine import HAS_MANAGERS, FullSpec, attention_group
 from vllm import SamplingParams
 from vllm.config import (
     KVTransferConfig,
@@ -31,8 +32,7 @@ from vllm.model_executor.layers.attention import PrefillPrefixLMAttention
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.renderers import online_renderer
 from vllm.sampling_params import StructuredOutputsParams
-from vllm.v1 import kv_cache_interface
-from vllm.v1.core import single_type_kv_cache_manager as managers
+from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.kv_cache_interface import AttentionSpec, KVCacheConfig, KVQuantMode
@@ -44,13 +44,10 @@ from baton_kv import engine, hooks
 from baton_kv.connector import BatonConnector
 from baton_kv.layout import SCALES, kv_scales, layout
 from baton_kv.pauses import Pauses
-from baton_kv.support import FULL_ATTENTION
 from baton_kv.weights import UnknownWeights, Weights
 
-SPEC = FULL_ATTENTION[0](block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, dtype=torch.float32)
+SPEC = FullSpec(block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, dtype=torch.float32)
 FP8 = {"kv_quant_mode": KVQuantMode.FP8_PER_TENSOR, "dtype": torch.uint8}
-# From 0.35 on, a group's manager says which tokens it keeps.
-HAS_MANAGERS = hasattr(kv_cache_interface, "KVCacheGroup")
 
 
 @functools.cache
@@ -80,22 +77,11 @@ def unwrapped(monkeypatch: pytest.MonkeyPatch) -> None:
         monkeypatch.setattr(owner, name, getattr(owner, name))
 
 
-def group(spec: AttentionSpec, sliding_window: int | None = None) -> Any:
-    if not HAS_MANAGERS:
-        if sliding_window:
-            sizes = {it: getattr(spec, it) for it in ("block_size", "num_kv_heads", "head_size")}
-            kind = kv_cache_interface.SlidingWindowSpec
-            spec = kind(**sizes, dtype=spec.dtype, sliding_window=sliding_window)
-        return kv_cache_interface.KVCacheGroupSpec(["layer"], spec)
-    manager = managers.FullAttentionManager.config()
-    if sliding_window:
-        manager = managers.SlidingWindowManager.config(sliding_window=sliding_window)
-    return kv_cache_interface.KVCacheGroup({"layer": spec}, manager, spec.block_size)
-
-
-def connector(config: VllmConfig, layers: Any = None) -> BatonConnector:
-    cache = KVCacheConfig(100, [], [layers or group(SPEC)])
-    return BatonConnector(config, KVConnectorRole.SCHEDULER, cache)
+def connector(config: VllmConfig, spec: AttentionSpec = SPEC) -> BatonConnector:
+    cache = KVCacheConfig(100, [], [attention_group("layer", spec)])
+    it = BatonConnector(config, KVConnectorRole.SCHEDULER, cache)
+    it.bind_kv_cache_manager(KVCacheManager(cache, 1024, BLOCK_TOKENS, BLOCK_TOKENS))
+    return it
 
 
 def attached(config: VllmConfig) -> BatonConnector:
@@ -214,11 +200,9 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
 @pytest.mark.parametrize(
     ("settings", "spec", "why"),
     [
-        ({"cache_config.cache_dtype": "fp8_ds_mla"}, FP8, "quantized"),
         ({"cache_config.cache_dtype": "fp8_inc"}, FP8, "quantized"),
         ({"cache_config.cache_dtype": "nvfp4"}, {}, "quantized"),
         ({}, {"kv_quant_mode": KVQuantMode.FP8_PER_TOKEN_HEAD}, "quantized"),
-        ({}, {"dtype": torch.uint8}, "quantized"),
         ({"attention_config.use_non_causal": True}, {}, "not causal"),
         ({"model_config.is_diffusion": True}, {}, "not causal"),
         ({"model_config.hf_text_config.is_causal": False}, {}, "not causal"),
@@ -232,7 +216,6 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
             "not causal",
         ),
         *([] if HAS_MANAGERS else [({}, {"non_causal": True}, "not causal")]),
-        ({}, {"tokens_per_state": 4}, "not of full attention"),
         ({"weight_transfer_config": WeightTransferConfig()}, {}, "sent to it while it runs"),
         ({"parallel_config.pipeline_parallel_size": 2}, {}, "pipeline"),
         ({"parallel_config.decode_context_parallel_size": 2}, {}, "context"),
@@ -246,12 +229,7 @@ def test_the_connector_refuses_what_no_layout_covers(
     settings: dict[str, object], spec: dict[str, Any], why: str
 ) -> None:
     with pytest.raises(ValueError, match=why):
-        connector(changed(**settings), group(dataclasses.replace(SPEC, **spec)))
-
-
-def test_the_connector_refuses_a_cache_that_drops_old_tokens() -> None:
-    with pytest.raises(ValueError, match="not of full attention"):
-        connector(changed(), group(SPEC, sliding_window=64))
+        connector(changed(**settings), dataclasses.replace(SPEC, **spec))
 
 
 @pytest.mark.parametrize(

@@ -66,6 +66,12 @@ pub enum Order {
         names: Vec<BlockHash>,
         holder: Option<Holder>,
     },
+    /// Asks which of these pages this pool has. It pins none, so none may be read.
+    Probe {
+        id: Id,
+        #[serde(deserialize_with = "from_hex")]
+        names: Vec<BlockHash>,
+    },
     /// The connector has read the pages of a fetch or a search, or no longer wants those of any order.
     Release { id: Id },
     /// The connector is slow with a copy, and has got further. Its engine makes no token meanwhile.

@@ -113,6 +113,10 @@ impl<M: Memory> Sidecar<M> {
                 let rest = Rest::Staged(source, promise);
                 self.prefixes.begin(id, names, rest, &mut self.cache, &mut self.outbox);
             }
+            Order::Probe { id, names } => {
+                let pages = names.iter().map(|&it| Some(self.cache.find(it)?.id)).collect();
+                self.fetches.actions.push_back(Action::Answer(Answer::Pages { id, pages }));
+            }
             Order::Copying => self.copy_reports += 1,
             Order::Empty => self.cache.discard_all(),
             Order::Release { id } => {

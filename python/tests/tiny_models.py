@@ -1,0 +1,99 @@
+"""Tiny models with random weights, one for each kind of cache. Each has SmolLM2's tokenizer.
+
+    python tiny_models.py [NAME...]
+
+builds them and prints where. Weights are drawn wide, so that an answer depends on the whole prompt.
+"""
+
+import fcntl
+import hashlib
+import sys
+from pathlib import Path
+from typing import Any
+
+from fleet import MODEL, TARGET
+
+# With tied embeddings, a random model repeats one token.
+USUAL = {
+    "vocab_size": 49152,
+    "hidden_size": 128,
+    "intermediate_size": 256,
+    "num_hidden_layers": 4,
+    "num_attention_heads": 4,
+    "num_key_value_heads": 2,
+    "max_position_embeddings": 32768,
+    "bos_token_id": 1,
+    "eos_token_id": 2,
+    "pad_token_id": 2,
+    "initializer_range": 0.08,
+    "tie_word_embeddings": False,
+}
+WINDOW_TOKENS = 48
+EXPERTS = {"num_experts_per_tok": 2, "moe_intermediate_size": 128}
+GEMMA = {"head_dim": 64, "query_pre_attn_scalar": 64}
+GEMMA |= {"num_hidden_layers": 6, "layer_types": ["sliding_attention"] * 5 + ["full_attention"]}
+# Each has the name of its configuration in transformers.
+SHAPES: dict[str, tuple[str, dict[str, Any]]] = {
+    "dense": ("Qwen3", {"head_dim": 64}),
+    "experts": ("Qwen3Moe", EXPERTS | {"head_dim": 64, "num_experts": 4}),
+    "windows": ("Gemma3Text", GEMMA | {"sliding_window": WINDOW_TOKENS}),
+    # Gemma 3's own window, to compare capacities.
+    "long-windows": ("Gemma3Text", GEMMA | {"sliding_window": 1024}),
+    # On a CPU it needs bfloat16.
+    "gated-delta": (
+        "Qwen3_5Text",
+        {
+            "head_dim": 64,
+            "layer_types": ["linear_attention"] * 3 + ["full_attention"],
+            "linear_num_key_heads": 1,
+            "linear_num_value_heads": 1,
+        },
+    ),
+    # On a CPU, plain vLLM crashes with this and a prefix cache.
+    "mamba2": (
+        "GraniteMoeHybrid",
+        {
+            "layer_types": ["mamba", "attention", "mamba", "mamba"],
+            "num_local_experts": 0,
+            "num_experts_per_tok": 0,
+            "shared_intermediate_size": 256,
+            "mamba_n_heads": 8,
+            "mamba_d_head": 32,
+            "mamba_d_state": 16,
+            "position_embedding_type": "nope",
+        },
+    ),
+    "convolution": ("Lfm2", {"layer_types": ["conv", "conv", "full_attention", "conv"]}),
+    "mla": (
+        "DeepseekV3",
+        EXPERTS
+        | {"num_key_value_heads": 4, "q_lora_rank": 128, "first_k_dense_replace": 1}
+        | {"n_routed_experts": 4, "n_shared_experts": 1, "n_group": 1, "topk_group": 1}
+        | {"topk_method": "noaux_tc", "scoring_func": "sigmoid"},
+    ),
+}
+
+
+def tiny_model(name: str) -> Path:
+    """Its folder. It is built once, even if several tests ask at the same time."""
+    kind, settings = SHAPES[name][0], USUAL | SHAPES[name][1]
+    digest = hashlib.sha256(repr((kind, settings)).encode()).hexdigest()[:8]
+    (folder := TARGET / "models" / f"{name}-{digest}").parent.mkdir(parents=True, exist_ok=True)
+    with folder.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not folder.exists():
+            import torch
+            import transformers
+
+            torch.manual_seed(0)
+            config = getattr(transformers, f"{kind}Config")(**settings)
+            model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+            model.save_pretrained(draft := folder.with_suffix(".draft"))
+            transformers.AutoTokenizer.from_pretrained(MODEL).save_pretrained(draft)
+            draft.rename(folder)
+    return folder
+
+
+if __name__ == "__main__":
+    for name in sys.argv[1:] or SHAPES:
+        print(tiny_model(name))
