@@ -7,7 +7,8 @@ A rule of llguidance's has a parameter of 64 bits. Here those count the required
 come in order, count the others if their number has a limit, and then flag each listed one.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import reduce
 from typing import Any, NamedTuple, Protocol
 
 from ._matcher import finds
@@ -18,6 +19,8 @@ from .subschemas import Branch, Schema, Subschemas, counts_of, rest_of, values_o
 PARAMETER_BITS = 64
 # With more required properties, flags for them would leave too few for the others.
 UNORDERED_MAX = 32
+# Names begin alike if they share so many letters, or all of the required one.
+ALIKE_LETTERS = 3
 # With a plain `true`, llguidance would inline a rule that has one way, and lose its parameter.
 TRUE = "and(true, true)"
 
@@ -46,8 +49,10 @@ def object_of(writer: Writer, branch: Branch, layout: Layout) -> Body:
     names = dict.fromkeys([*(n for it in values_of(branch, "properties") for n in it), *needed])
     spelled = {it: rules.terminal(layout.spelling.exactly(it)) for it in names}
     members = {it: layout.member(spelled[it], _schemas_for(it, branch)) for it in names}
-    required = [members.pop(it) for it in names if it in needed]
-    optional = [*filter(None, members.values())]
+    required = [members[it] for it in names if it in needed]
+    optional = [
+        (members[it], turn) for it, turn in _first_turns(names, {*needed}) if members[it]
+    ]
     unlisted = rules.rule(either(_unlisted(writer, branch, layout, either(spelled.values()))))
     least, most = counts_of(branch, "Properties")
     least, most = max(least - len(required), 0), None if most is None else most - len(required)
@@ -67,11 +72,26 @@ def object_of(writer: Writer, branch: Branch, layout: Layout) -> Body:
     return then(opening, either([first, "" if required or least else closing]))
 
 
+def _first_turns(names: Iterable[str], needed: set[str]) -> Iterator[tuple[str, int]]:
+    """Each optional name, and how many required ones must come before it.
+
+    It waits for the turn of each that is listed earlier and begins alike. Otherwise a model that
+    began that one early could finish only this one, as `tax_rate` for `tax`.
+    """
+    turns: dict[str, int] = {}
+    count = 0
+    for name in names:
+        if name in needed:
+            turns[name[:ALIKE_LETTERS]], count = count, count + 1
+        else:
+            yield name, max(turns.get(name[: it + 1], 0) for it in range(ALIKE_LETTERS))
+
+
 def _members(
     rules: Rules,
     layout: Layout,
     required: list[Body],
-    optional: list[Body],
+    optional: list[tuple[Body, int]],
     unlisted: Body,
     counts: tuple[int, int | None],
 ) -> Body:
@@ -96,12 +116,12 @@ def _members(
         else f"{it} {after}set_bit({index}) %if bit_clear({index})"
         for index, it in enumerate(required)
     ]
-    others = [
-        f"{it} {after}set_bit({bit}) %if bit_clear({bit})"
-        if bit < PARAMETER_BITS
-        else f"{it} {after}_"
-        for bit, it in enumerate(optional, flags)
-    ]
+    others = []
+    for bit, (member, turn) in enumerate(optional, flags):
+        has_flag = bit < PARAMETER_BITS
+        terms = [f"bit_clear({bit})"] * has_flag + [f"ge({order}, {turn})"] * (is_ordered and turn > 0)
+        condition = reduce("and({}, {})".format, terms) if terms else TRUE
+        others.append(f"{member} {after}{f'set_bit({bit})' if has_flag else '_'} %if {condition}")
     others += [f"{unlisted} {after}_ %if {has_required}"] * bool(unlisted)
     if others and flags > start:
         rules.define(f"{name}_other::_", " | ".join(others))

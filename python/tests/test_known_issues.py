@@ -41,8 +41,8 @@ def test_a_schema_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_property_that_comes_early_is_not_bent_into_another() -> None:
-    properties = {"total": INTEGER, "tax": INTEGER, "tax_rate": INTEGER}
+def test_a_property_that_comes_early_is_not_bent_into_an_earlier_one() -> None:
+    properties = {"tax_rate": INTEGER, "total": INTEGER, "tax": INTEGER}
     allows = judge({"properties": properties, "required": ["total", "tax"]})
     assert allows('{"tax"', is_whole=False) or not allows('{"tax', is_whole=False)
 

@@ -39,6 +39,15 @@ def test_only_required_properties_have_an_order_and_only_in_json(rules, counts, 
         assert as_json(in_json(names)) == (is_valid and is_led and is_in_order), names
 
 
+@pytest.mark.parametrize("early", ["tax", "tax_amount", "ta"])
+def test_a_property_that_comes_early_is_not_bent_into_a_later_one(early):
+    properties = dict.fromkeys(["total", early, "tax_rate", "title"], INTEGER)
+    allows = judge({"properties": properties, "required": ["total", early]})
+    assert not allows('{"ta', is_whole=False)
+    assert allows(in_json(["title", "total", "tax_rate", early]))
+    assert allows(in_json(["total", early, "tax_rate"]))
+
+
 def test_a_listed_property_comes_only_once():
     assert not judge(LISTED)(in_json("aba"))
     assert not judge_of_tag(in_style("qwen_xml", LISTED))(in_xml("aba"))
