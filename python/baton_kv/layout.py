@@ -57,6 +57,8 @@ FREE_TO_DIFFER = [
     "model.disable_cascade_attn kernel.ir_op_priority kernel.enable_*_warmup kernel.*_autotune",
     "load.safetensors_* load.use_tqdm_on_load VLLM_*_COMPILE* VLLM_*CUDAGRAPH* VLLM_*RAY_*",
     "VLLM_CPU_OMP_* VLLM_CPU_NUM_OF_RESERVED_CPU VLLM_DP_* VLLM_DEEPEP_* VLLM_*NCCL*",
+    "kernel.moe_backend kernel.deepep_* attention.*max_*splits* attention.*_min_split_kv",
+    "attention.sparse_mla_prefill_workspace_factor",
     "RAY_* NVCC_THREADS VLLM_DEEP_GEMM_WARMUP load.shuffle_safetensors_files",
     # What is reported, and to whom.
     "observability logging profiler aux_output kv_events kv_transfer shutdown_timeout",

@@ -193,6 +193,7 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
         max_num_seqs=7,
         max_num_batched_tokens=250,
         enable_lora=True,
+        moe_backend="triton",
     )
     assert words(other) == usual
 

@@ -342,7 +342,14 @@ impl Fetches {
             let slots = blocks.len() * SLOTS;
             incoming.open(
                 now,
-                Expected { owner, source, slots, blocks, held_pages: 0 },
+                Expected {
+                    owner,
+                    source,
+                    slots,
+                    blocks,
+                    held_pages: 0,
+                    extra_wait: Duration::ZERO,
+                },
                 pool,
                 outbox,
             );

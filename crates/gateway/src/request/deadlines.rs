@@ -43,8 +43,8 @@ impl Deadlines {
 
     /// When a pass must end for the request to be well within its limit.
     pub(super) fn safe_pass_due_at(&self, objective: TtftObjective) -> Duration {
-        let quarters = if self.class.is_batch() { 3 } else { 2 };
-        self.opened_at + self.first_token_limit(objective) * quarters / 4
+        let quarters = if self.class.is_batch() { 1 } else { 2 };
+        self.fails_at(objective) - (FIRST_TOKEN_LIMIT - LIMIT_MARGIN) * quarters / 4
     }
 
     pub(super) fn fails_at(&self, objective: TtftObjective) -> Duration {

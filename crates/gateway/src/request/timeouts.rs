@@ -7,16 +7,16 @@ use std::time::Duration;
 use baton_protocol::{FirstTokenLimit, Priority, QUEUE_WAIT_MAX};
 
 use super::deadlines::{FIRST_TOKEN_LIMIT, REFUSE_AFTER};
-use super::{Context, Fill, Request, State};
+use super::{Context, Fill, Request, State, Transfer};
 use crate::{Error, LinkId};
 
 /// Silence after a call, and after the last page has left. Both double with every fault in a row.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Silence while the prompt is in a queue, and otherwise. Links show a dead worker long before, so these
-/// are only for one that has lost track of the attempt.
-const QUEUE_TIMEOUT: Duration = QUEUE_WAIT_MAX.saturating_add(Duration::from_secs(3));
+/// Silence after the longest that a prompt may be in a queue, and otherwise. Links show a dead worker
+/// long before, so these are only for one that has lost track of the attempt.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
@@ -91,7 +91,9 @@ impl Request {
                 State::Reserving(it) => after_call(it.route.decode),
                 State::Filling(it, Fill::Asked) => after_call(it.route.source),
                 State::Filling(_, Fill::Fetching) => doubled(ANSWER_TIMEOUT),
-                State::Filling(_, Fill::Accepted) => QUEUE_TIMEOUT,
+                State::Filling(_, Fill::Accepted) => {
+                    QUEUE_WAIT_MAX + self.extra_wait(context).unwrap_or_default() + QUEUE_TIMEOUT
+                }
                 State::Filling(it, Fill::Sent(_)) => {
                     let step_time = context.router.step_time(it.route.decode);
                     // That one is measured, and so needs no backoff.
@@ -102,6 +104,11 @@ impl Request {
                 State::Moving(ref it) => between_tokens(it.from.decode),
                 State::Adopting(_) | State::Queued | State::Finished => Duration::MAX,
             }
+    }
+
+    /// How much longer than usual its objective lets its prompt wait in a queue.
+    pub(super) fn extra_wait(&self, context: &Context) -> Option<Duration> {
+        self.details.deadlines.first_token_limit(context.objective).checked_sub(QUEUE_WAIT_MAX)
     }
 
     /// A new request is held to stricter terms while the fleet is overloaded, unless its tenant is
@@ -212,7 +219,19 @@ impl Request {
             may_give_way: (self.class.is_batch()
                 && self.answer.position() >= GIVES_WAY_FROM_TOKENS)
                 .then_some(true),
+            may_wait: self.may_wait(context).then(|| self.pages_due_in(context)),
         }
+    }
+
+    /// Only on its last try, since another worker may have time to meet its objective. In overload it
+    /// would take the time of prompts that could be in time, and in a full pool the pages of streams.
+    fn may_wait(&self, context: &Context) -> bool {
+        let has_room = |it: Transfer| !context.router.is_short_of_pages(it.route.decode);
+        self.priority == Priority::New
+            && !self.class.is_batch()
+            && self.details.retries.prompt_tries_left(false) <= 1
+            && !context.router.overload[self.class].has_refused_more_than_a_burst()
+            && self.state.transfer().is_some_and(has_room)
     }
 
     /// How long a new request may wait for room. As a rule that leaves time to meet the objective.

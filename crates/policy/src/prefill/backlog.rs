@@ -94,7 +94,7 @@ impl<T: Copy + Eq> Backlog<T> {
             return Ok(());
         }
         let miss_share = pages as f32 / (pages as f32 + held_pages as f32);
-        let applicant = Applicant { waiting, miss_share, ..prompt };
+        let applicant = Applicant { waiting, miss_share, limit: None, ..prompt };
         let postponed = *prompts_deferred;
         let admitted =
             self.admission.admit(now, applicant, forecast, &mut self.queue, prompts_deferred);
@@ -104,7 +104,7 @@ impl<T: Copy + Eq> Backlog<T> {
                 self.deadlines.push((self.transfers[&owner].0, due_at));
             }
         }
-        admitted
+        admitted.map(drop)
     }
 
     /// Adds the transfer of a prompt that has been admitted.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Account, Demand, FairShare};
+use baton_protocol::{Account, Demand, FairShare, QUEUE_WAIT_MAX};
 
 use super::leads::is_flood;
 use super::queue::{Forecast, Queue, Waiting};
@@ -50,7 +50,9 @@ pub(super) fn would_shut_others_out(
     let weights = asked.map(|it| weight_of(it.0)).sum::<f64>();
     let part_kept = (modest + 1.0 / (weights + 1.0)).clamp(1.0 / weights.max(2.0), 1.0);
     let is_crowded = |it: &Waiting, work| {
-        let kept = it.due_at.saturating_sub(now + SHORT_DUE_IN).mul_f64(part_kept);
+        // Where an objective allows a longer queue, another tenant's prompt can wait in it too.
+        let due_at = it.due_at.min(now + it.work.mul_f64(forecast.pace) + QUEUE_WAIT_MAX);
+        let kept = due_at.saturating_sub(now + SHORT_DUE_IN).mul_f64(part_kept);
         is_long(it) && forecast.done_at(work) + kept > it.due_at
     };
 

@@ -4,6 +4,7 @@
 mod admission;
 mod backlog;
 mod batch;
+mod burst;
 mod headroom;
 mod leads;
 mod queue;

@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use baton_protocol::{Account, Owner, PerClass};
 
+/// What a tenant over its share must leave for the others.
+pub(super) const SLACK: Duration = Duration::from_millis(100);
+
 /// A prompt keeps this much time in hand when it lets another go first.
 const OVERTAKING_MARGIN: Duration = Duration::from_millis(500);
 

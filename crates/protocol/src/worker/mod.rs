@@ -20,7 +20,7 @@ pub use self::replies::{Failure, Location, ParkedLog, Refusal, Reply, Run, Step,
 /// How long a worker keeps a stream that has lost its gateway. A later resume costs a prefill.
 pub const RESUME_WINDOW: Duration = Duration::from_secs(30);
 
-/// No prompt is admitted to wait longer than this in a queue, whatever the objective. Its own passes
+/// The longest that a prompt waits in a queue, unless its objective allows more. Its own passes
 /// do not count. A gateway's timeout and a ticket's lease both outlast it.
 pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(12);
 

@@ -52,6 +52,9 @@ pub struct Reserve {
     /// `source` is this worker. Its prompt hands over all pages but the last, and the ticket is for that one.
     #[n(47)]
     pub is_own_source: Option<bool>,
+    /// How much longer than [`crate::QUEUE_WAIT_MAX`] its objective lets its prompt wait.
+    #[n(48)]
+    pub extra_wait: Option<Duration>,
 }
 
 impl Reserve {
@@ -155,6 +158,10 @@ pub struct FirstTokenLimit {
     /// It is batch work that may miss the limit if interactive prompts need its time. A new request is then refused.
     #[n(2)]
     pub may_give_way: Option<bool>,
+    /// Other workers have had no time for it, so it would rather wait than be refused. This is how long
+    /// its objective allows, with none of the margin that [`Prefill::due_in`] keeps.
+    #[n(3)]
+    pub may_wait: Option<Duration>,
 }
 
 /// Send the pages of a stream's first `tokens` under a ticket. If it is running, it goes on.

@@ -61,6 +61,7 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
         body: BodyDigest([0; 16]),
         source: NodeId(0),
         is_own_source: None,
+        extra_wait: None,
         tokens: 1,
         blocks: vec![BlockHash([tenant; 16])],
         max_tokens: 100,

@@ -30,6 +30,7 @@ pub fn reservation(
         weight: None,
         source: NodeId(1),
         is_own_source: None,
+        extra_wait: None,
         tokens: tokens as u32,
         blocks,
         max_tokens: 1,

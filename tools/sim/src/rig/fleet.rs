@@ -50,11 +50,15 @@ impl Rig {
     }
 
     pub fn sabotaged(fence: FenceKind, pages: u32, sabotage: Sabotage) -> Self {
+        Self::behind(Lone::default(), fence, pages, sabotage)
+    }
+
+    pub fn behind(gateway: Lone, fence: FenceKind, pages: u32, sabotage: Sabotage) -> Self {
         let machine = |role| Machine::new(role, pages, Profile::Quillmark, 0, sabotage);
         let decode = machine(Role::Decode);
         let mut rig = Self {
             now: Duration::ZERO,
-            gateway: Lone::default(),
+            gateway,
             prefill: machine(Role::Prefill),
             nic: FaultyNic::new(decode.nic(fence), 0),
             decode,

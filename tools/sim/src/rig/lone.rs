@@ -7,7 +7,7 @@ use baton_gateway::{Action, Chat, ClientId, Gateway, Update};
 use baton_ids::Opening;
 use baton_ids::testing::Group;
 use baton_protocol::table::{Beginning, Hint, Id, LeaseId, StreamId};
-use baton_protocol::{CallerId, Finish, Role, TokenId};
+use baton_protocol::{CallerId, Finish, Member, Role, TokenId, TtftObjective};
 
 use super::id_of;
 use crate::nodes::{gateway_with, member, table_client};
@@ -33,10 +33,20 @@ pub struct Lone {
 impl Default for Lone {
     /// It has its lease.
     fn default() -> Self {
+        Self::around(gateway_with)
+    }
+}
+
+impl Lone {
+    pub fn with_objective(objective: TtftObjective) -> Self {
+        Self::around(|me, ids| Gateway::new(me, ids, baton_model::NAME, objective))
+    }
+
+    fn around(gateway: impl FnOnce(Member, baton_ids::Client) -> Gateway) -> Self {
         let [me, other] = ["gateway", "peer"].map(|name| member(name, Role::Gateway));
         let (client, now) = (table_client(&me, LeaseId::new(1), 1, 1), Duration::ZERO);
         let mut lone = Self {
-            gateway: gateway_with(me, client),
+            gateway: gateway(me, client),
             table: Group::confirmed(now),
             other: table_client(&other, LeaseId::new(2), 1, 1),
             other_lead: Duration::ZERO,
@@ -49,9 +59,7 @@ impl Default for Lone {
         lone.exchange(now);
         lone
     }
-}
 
-impl Lone {
     pub fn with_memory(self, bytes: usize) -> Self {
         Self { gateway: self.gateway.with_memory(bytes), ..self }
     }

@@ -82,6 +82,20 @@ fn a_long_batch_prompt_is_in_time_if_interactive_ones_leave_it_enough() {
     assert!(is_in_time(&beside_chats(with_a_long_batch_prompt(2), 700, 1000).0[0]));
 }
 
+/// The interactive prompts need nearly all of the worker, and the batch one keeps its deadline.
+#[test]
+fn a_shorter_batch_prompt_gets_nothing_refused_by_a_worker_that_is_all_but_full() {
+    let served = |batch_at_ms: Option<u64>| {
+        fleet(100_000)
+            .sending(HOG, Ask { class: Class::Batch, ..ask(100_000, 2) }, batch_at_ms)
+            .sending(MODEST, ask(4000, 1), every(29, 1010..9000))
+            .until(11_000)
+            .served(MODEST, 0)
+    };
+    assert_eq!(served(None), 100, "the control");
+    assert_eq!(served(Some(1000)), 100, "an interactive request was refused");
+}
+
 /// The hogs have overloaded prefill for 5 s when a tenant begins to ask for a little under an equal share.
 #[track_caller]
 fn assert_newcomer_is_served(hogs: u32, flood: &[Ask]) {
@@ -145,21 +159,6 @@ mod known_issues {
         };
         assert_eq!(refused(0), 0, "the control");
         assert_eq!(refused(14_000), 0, "interactive requests were refused");
-    }
-
-    /// The interactive prompts need nearly all of the worker, and the batch one keeps its deadline.
-    #[test]
-    #[should_panic(expected = "an interactive request was refused")]
-    fn a_shorter_batch_prompt_gets_nothing_refused_by_a_worker_that_is_all_but_full() {
-        let served = |batch_at_ms: Option<u64>| {
-            fleet(100_000)
-                .sending(HOG, Ask { class: Class::Batch, ..ask(100_000, 2) }, batch_at_ms)
-                .sending(MODEST, ask(4000, 1), every(29, 1010..9000))
-                .until(11_000)
-                .served(MODEST, 0)
-        };
-        assert_eq!(served(None), 100, "the control");
-        assert_eq!(served(Some(1000)), 100, "an interactive request was refused");
     }
 
     /// That prompt needs two thirds of the time until it would be failed.

@@ -384,6 +384,7 @@ fn full_lender(may_overrun: bool) -> Solo {
         due_in: Duration::from_millis(4400),
         may_overrun,
         may_give_way: None,
+        may_wait: None,
     });
     let long = Prefill { limit, ..order(2000, &Request::new(2000, 150_000, 1).prompt) };
     assert_eq!(lender.call(GATEWAY, Call::Prefill(long)), None);

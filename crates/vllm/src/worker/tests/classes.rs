@@ -58,7 +58,12 @@ fn a_pause_makes_vllm_look_neither_quicker_nor_slower() {
 
 fn long_prompt(attempt: u8, due_in_ms: u64) -> Call {
     let Call::Prefill(usual) = prompt(attempt, attempt, due_in_ms) else { unreachable!() };
-    let limit = Some(FirstTokenLimit { due_in: ms(4500), may_overrun: true, may_give_way: None });
+    let limit = Some(FirstTokenLimit {
+        due_in: ms(4500),
+        may_overrun: true,
+        may_give_way: None,
+        may_wait: None,
+    });
     Call::Prefill(Prefill { tokens: vec![TokenId(0); 8000], limit, ..usual })
 }
 

@@ -112,6 +112,7 @@ fn a_prompt_that_would_be_failed_is_refused_until_vllm_proves_quicker() {
             due_in: ms(60),
             may_overrun: false,
             may_give_way: None,
+            may_wait: None,
         });
         worker.call(now, GATEWAY, Call::Prefill(Prefill { limit, ..usual }));
         let mut is_admitted = false;
