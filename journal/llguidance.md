@@ -55,7 +55,7 @@ The old layer had the opposite rule, and refused or narrowed whatever xgrammar c
 | Bands of a mantissa's place (`ranges.py`) | `1500e-9`, with the bounds still held |
 
 **Required properties keep their order**, and unlisted names wait for them. With `response_format` a model may never see its schema, and in any order it could write names of its own until `max_tokens`. Clients also put a field for reasoning before the answer.
-The model can write each in its turn. But one that begins a name early is led to another that begins alike, which is [a known issue](../docs/known-issues.md#answers-that-fail).
+The model can write each in its turn. But one that begins a name early [can be led to another that begins alike](bugs/an-early-property-took-a-later-ones-name.md).
 
 ## Packaging
 
