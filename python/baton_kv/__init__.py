@@ -19,6 +19,11 @@ metrics     the sidecars' metrics on vLLM's /metrics
 
 Only for Baton's own gateway and worker:
 
+link        the socket on which the engine takes the worker's orders, and reports each step
+jobs        those orders and reports in vLLM's terms
+chunks      how far each prompt may advance
+secret      what a worker must prove to use the link
+stats       its requests in vLLM's metrics
 engine      how vLLM's engine refuses, ends and pauses their requests
 pauses      which requests those are
 logs        how an answer goes on from its log

@@ -18,6 +18,8 @@ HARMLESS_CALLS = """check_health compute_weight_checksums flush_aux_output
 
 # The call by which `routes` tells the connector that this vLLM serves Baton's own worker.
 ATTACH = "baton_attach"
+# The call by which it has the engine open the link.
+LISTEN = "baton_listen"
 
 
 def render_every_prompt() -> None:

@@ -41,11 +41,14 @@ def overlook_earlier_reasoning() -> None:
     ChatCompletionRequest.resolve_reasoning_ended = resolve_reasoning_ended  # type: ignore[assignment, method-assign]
 
 
-@cache
-def leave_grammars_to_trials() -> None:
+def leave_grammars_to_trials(config: Any) -> None:
     """vLLM would refuse what xgrammar cannot enforce, and would convert each on the loop that sends tokens."""
     from vllm.v1.structured_output import backend_xgrammar
 
+    # With `auto`, vLLM checks each grammar for the backend that suits it, and then compiles it
+    # with the backend of the first one that it ever saw.
+    if config.structured_outputs_config.backend == "auto":
+        config.structured_outputs_config.backend = "xgrammar"
     find(backend_xgrammar, "validate_xgrammar_grammar", "sampling_params")
     backend_xgrammar.validate_xgrammar_grammar = lambda sampling_params: None
 

@@ -1,23 +1,19 @@
-"""Middleware that gives a vLLM a bug which no check of Baton's knows: one seed kills it."""
+"""As `--worker-extension-cls`, gives a vLLM a bug which no check of Baton's knows: one seed kills it."""
 
 import os
-
-from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 SEED = 66_600_666
 
 
 class Poison:
-    def __init__(self, app: ASGIApp) -> None:
-        self.app = app
+    def __getattribute__(self, name):
+        found = super().__getattribute__(name)
+        if name != "execute_model":
+            return found
 
-    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        async def taste() -> Message:
-            message = await receive()
-            if str(SEED).encode() in message.get("body", b""):
+        def execute_model(step, *arguments, **named):
+            if any(it.sampling_params.seed == SEED for it in step.scheduled_new_reqs):
                 os._exit(1)
-            return message
+            return found(step, *arguments, **named)
 
-        await self.app(
-            scope, taste if scope.get("path", "").endswith("/generate") else receive, send
-        )
+        return execute_model

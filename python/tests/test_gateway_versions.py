@@ -25,7 +25,7 @@ def fleet(logs: Path, other_model: Path) -> Iterator[Fleet]:
     models = [MODEL, MODEL, other_model]
     decodes = [engine(f"vllm-{i}", logs, "kv_consumer", model=it) for i, it in enumerate(models)]
     for vllm in decodes:
-        vllm.command += ["--middleware", "poison.Poison"]
+        vllm.command += ["--worker-extension-cls", "poison.Poison"]
         vllm.environment["PYTHONPATH"] += f":{Path(__file__).parent}"
     objectives = "--ttft-objective=3s", "--ttft-objective-per-1k=3s"
     with behind_gateways(prefills + decodes, 1, *objectives) as fleet:

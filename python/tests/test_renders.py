@@ -213,7 +213,7 @@ def test_a_vllm_that_is_stopping_says_so(trier: Trier, path: str) -> None:
 def test_a_prefills_worker_is_answered_only_once_a_grammar_can_be_tried(trier: Trier) -> None:
     routes, app, send = Routes(mock.AsyncMock()), mock.Mock(), mock.AsyncMock()
     routes.model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
-    scope = {"type": "http", "path": "/baton/engine", "app": app}
+    scope = {"type": "http", "path": "/baton/engine", "app": app, "server": ("::1", 80)}
     with mock.patch("baton_kv.routes._engine", return_value={}):
         trier.loop.run_until_complete(routes(scope, mock.AsyncMock(), send))
     assert routes.trials and routes.trials._process, "the trials' process was not started"

@@ -7,16 +7,16 @@ import asyncio
 import base64
 import contextlib
 import functools
-import itertools
 import json
 import os
 import random
+import struct
 import sys
 from typing import Any
 
 from model import MASK, SYLLABLES, mix, prompt_ids
 
-PORT = 9000
+PORT, LINK_PORT = 9000, 9001
 CHECKS, DRAWS, MAKERS = 256, 32, 32  # Together, all 18 bits of a word of three syllables.
 STEP = 0.04  # seconds
 
@@ -48,28 +48,47 @@ def description(path: str) -> bytes:
         tokens = [base64.b64encode(word(token).encode()).decode() for token in range(CHECKS * DRAWS * MAKERS)]
         facts.update(name="baton-fake", prefix="/baton/as/sampler", template=dict(variables=[]), parsers={}, tokens=tokens)
     elif path == "/baton/engine":
-        facts.update(pid=os.getpid(), agents=[f"127.0.0.1:{PORT}"], pool_tokens=4_000_000, block_tokens=16, streams_max=512, grammar_backend="xgrammar")
+        facts.update(pid=os.getpid(), link_port=LINK_PORT, agents=[f"127.0.0.1:{PORT}"], pool_tokens=4_000_000, block_tokens=16, streams_max=512, grammar_backend="xgrammar")
     elif path == "/status":
         facts.update(layout="sampler", page_bytes=128, has_moved_pages=True)
     return json.dumps(facts).encode() if path != "/metrics" else b""
 
 
-async def generate(body: dict[str, Any], machine: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    writer.write(b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n")
-    state = functools.reduce(advance, body["token_ids"], 0)
-    for count in itertools.count(1):
-        # All streams step together, as a batch does.
-        await asyncio.sleep(1.5 * STEP - (asyncio.get_running_loop().time() + STEP / 2) % STEP)
-        if reader.at_eof() or writer.is_closing():
-            return
-        token = (machine * DRAWS + random.randrange(DRAWS)) * CHECKS + state % CHECKS
-        state, is_last = advance(state, token), count == body["sampling_params"]["max_tokens"]
-        writer.write(b'data: {"choices":[{"token_ids":[%d],"finish_reason":%s}]}\n\n' % (token, b'"length"' if is_last else b"null"))
-        if is_last:
-            return
+async def link(machine: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    """The engine link, for any worker. It computes each prompt as one chunk."""
+    def report(job: int, event: object) -> None:
+        text = json.dumps({"Step": [[job, event]]}).encode()
+        writer.write(struct.pack("<II", len(text), 0) + text)
+
+    async def run(job: int, body: dict[str, Any], tokens: list[int]) -> None:
+        if (body["kv_transfer_params"] or {}).get("do_remote_decode"):
+            await asyncio.sleep(0.002 + len(tokens) / 160_000)
+            return report(job, {"Staged": {"cached_tokens": 0, "handle": '{"handle":1}'}})
+        state = functools.reduce(advance, tokens, 0)
+        for left in reversed(range(body["sampling_params"]["max_tokens"])):
+            # All streams step together, as a batch does.
+            await asyncio.sleep(1.5 * STEP - (asyncio.get_running_loop().time() + STEP / 2) % STEP)
+            token = (machine * DRAWS + random.randrange(DRAWS)) * CHECKS + state % CHECKS
+            state = advance(state, token)
+            report(job, {"Tokens": [[token], None if left else "length"]})
+
+    jobs: dict[int, asyncio.Task[None]] = {}
+    with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+        writer.write(bytes(32) + b"\1")
+        await reader.readexactly(32)
+        while True:
+            text_bytes, words = struct.unpack("<II", await reader.readexactly(8))
+            order = json.loads(await reader.readexactly(text_bytes))
+            tokens = [*struct.unpack(f"<{words}I", await reader.readexactly(4 * words))]
+            if "start" in order:
+                jobs[order["job"]] = asyncio.create_task(run(order["job"], order["start"], tokens))
+            elif "stop" in order and (task := jobs.pop(order["job"], None)):
+                task.cancel()
+    for task in jobs.values():
+        task.cancel()
 
 
-async def serve(machine: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
         head = ""
         while "connection: close" not in head:
@@ -80,19 +99,15 @@ async def serve(machine: int, reader: asyncio.StreamReader, writer: asyncio.Stre
                 params = dict(max_tokens=body.get("max_completion_tokens") or body.get("max_tokens"))
                 rendered = dict(token_ids=render("chat" if "messages" in body else "completions", body), sampling_params=params)
                 reply = json.dumps(rendered if "messages" in body else [rendered]).encode()
-            elif not path.endswith("/generate"):
-                reply = description(path)
-            elif body.get("stream"):
-                return await generate(body, machine, reader, writer)
             else:
-                await asyncio.sleep(0.002 + len(body["token_ids"]) / 160_000)
-                reply = b'{"kv_transfer_params":{"handle":1}}'
+                reply = description(path)
             writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%s" % (len(reply), reply))
 
 
 async def main(machine: int) -> None:
     assert machine < MAKERS, "a token cannot name so many machines"
-    server = await asyncio.start_server(functools.partial(serve, machine), "0.0.0.0", PORT, backlog=2000)
+    await asyncio.start_server(functools.partial(link, machine), "127.0.0.1", LINK_PORT)
+    server = await asyncio.start_server(serve, "0.0.0.0", PORT, backlog=2000)
     await server.serve_forever()
 
 

@@ -7,7 +7,7 @@ use crate::packed::{self, Packed};
 use crate::{Sampling, TokenId};
 
 /// A token that was drawn or could have been, and the log of its probability.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub struct Logprob {
     pub token: TokenId,
     pub value: f32,

@@ -4,6 +4,7 @@
 //! itself that its answer has been spliced.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use baton_protocol::{Finish, Logprob, TokenId, mix};
@@ -30,7 +31,7 @@ pub struct Vllm {
     pub is_repeatable: bool,
     pub is_dead: bool,
     pub is_hung: bool,
-    /// For each prompt in turn. With none, all are done in a step.
+    /// For each chunk in turn. With none, all are done in a step.
     pub pass_time: Duration,
     /// How many tokens it finds in its cache for each prompt in turn. After those it finds none.
     pub cache_hits: VecDeque<u32>,
@@ -43,6 +44,9 @@ struct Work {
     context: Context,
     /// None for a prefill.
     tokens_left: Option<u32>,
+    /// Of a prefill: how many more tokens it may compute, and how many were cached and are done.
+    allowed: u32,
+    begun: Option<(u32, u32)>,
     random: u64,
     logprobs_per_token: usize,
 }
@@ -105,25 +109,32 @@ impl Vllm {
     pub fn obey(&mut self, order: Order, chance: impl FnOnce() -> u64) {
         match order {
             Order::Start(job, request) => self.start(job, &request, chance()),
-            Order::Advance(..) => unreachable!("it computes each prompt as one chunk"),
             Order::Lend(_) => {}
+            Order::Advance(job, tokens) => {
+                _ = self.jobs.entry(job).and_modify(|it| it.allowed += tokens)
+            }
             Order::Stop(job) => _ = self.jobs.remove(&job),
             Order::HandOff(_) => unreachable!("it has no second tier"),
         }
     }
 
     fn start(&mut self, job: Job, request: &Request, chance: u64) {
-        let body: Value = serde_json::from_slice(&request.to_json(None).unwrap()).unwrap();
+        let (body, tokens) = request.to_json(None).unwrap();
+        let (body, tokens) = (serde_json::from_str::<Value>(body.get()).unwrap(), tokens.to_vec());
         let params = &body["sampling_params"];
         let seed = params["seed"].as_u64().filter(|_| self.is_repeatable);
-        let tokens: Vec<_> = serde_json::from_value(body["token_ids"].clone()).unwrap();
         let work = Work {
             context: Context::of(&tokens),
             tokens,
             tokens_left: params["max_tokens"]
                 .as_u64()
-                .filter(|_| body["stream"] == true)
+                .filter(|_| matches!(request, Request::Decode { .. }))
                 .map(|it| it as u32),
+            allowed: match request {
+                Request::Prefill { first_chunk: Some(tokens), .. } => *tokens,
+                _ => u32::MAX,
+            },
+            begun: None,
             random: seed.unwrap_or(chance),
             logprobs_per_token: params["logprobs"].as_u64().unwrap_or(0) as usize,
         };
@@ -152,13 +163,20 @@ impl Vllm {
             self.pass_ends_at = now + self.pass_time;
         }
         self.jobs.retain(
-            |&job, Work { tokens, context, tokens_left, random, logprobs_per_token }| {
+            |&job, Work { tokens, context, tokens_left, allowed, begun, random, logprobs_per_token }| {
                 let Some(left) = tokens_left else {
-                    if now < self.pass_ends_at {
+                    if now < self.pass_ends_at || *allowed == 0 {
                         return true;
                     }
                     self.pass_ends_at = now + self.pass_time;
-                    let cached_tokens = self.cache_hits.pop_front().unwrap_or(0);
+                    let found = || self.cache_hits.pop_front().map_or((0, 0), |it| (it, it));
+                    let (cached_tokens, done) = begun.take().unwrap_or_else(found);
+                    let done = done.saturating_add(mem::take(allowed));
+                    if (done as usize) < tokens.len() {
+                        *begun = Some((cached_tokens, done));
+                        worker.handle(now, job, Event::Computed { tokens: done, cached_tokens });
+                        return true;
+                    }
                     worker.handle(now, job, Event::Staged { cached_tokens, handle: "{}".into() });
                     return false;
                 };

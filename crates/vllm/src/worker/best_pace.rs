@@ -49,6 +49,10 @@ impl BestPace {
         }
     }
 
+    pub(super) fn forget_trial(&mut self) {
+        self.trial = None;
+    }
+
     /// Returns whether that job was a trial.
     pub(super) fn handle(&mut self, now: Duration, job: Job, event: &Event, cost: &Cost) -> bool {
         let Some(trial) = self.trial.take_if(|it| it.job == job) else { return false };

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{Account, BlockHash, Finish, Logprob, RequestKey, Sampling, TokenId};
+use serde::Deserialize;
 
 /// One request in an engine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Job(pub(super) u64);
 
 #[derive(Clone, Debug)]
@@ -24,7 +25,7 @@ pub enum Order {
     HandOff(Job),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub enum Report {
     /// All that has come of one step of the engine.
     Step(Vec<(Job, Event)>),
@@ -40,6 +41,8 @@ pub enum Request {
         holder: Option<Holder>,
         /// As in [`Order::Advance`]. With none, the whole prompt is one chunk.
         first_chunk: Option<u32>,
+        /// Asks for [`Event::Scored`], with so many of the likeliest tokens at each place.
+        scores: Option<u8>,
     },
     Decode {
         tokens: Vec<TokenId>,
@@ -52,7 +55,7 @@ pub enum Request {
         handle: Option<Arc<str>>,
         place: Option<Place>,
     },
-    /// Fetches the page that [`Request::sample`] has staged, to prove a path. It waits for no room.
+    /// Fetches the page that a prefill has staged, to prove a path. It waits for no room.
     FetchSample { handle: Arc<str> },
 }
 
@@ -77,14 +80,14 @@ pub struct Place {
 
 /// An engine has staged the pages of a stream's first `tokens`. It chooses them, since a recurrent
 /// state cannot be wound back.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Cut {
     pub tokens: u32,
     pub handle: Arc<str>,
 }
 
 /// What comes of a job.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub enum Event {
     /// A prompt's first chunk has begun, and its pages can be asked for.
     Staging {
@@ -98,6 +101,8 @@ pub enum Event {
         tokens: u32,
         cached_tokens: u32,
     },
+    /// As in [`baton_protocol::Reply::Scored`]. It comes just before [`Event::Staged`].
+    Scored(Vec<Logprob>),
     /// A prompt's last chunk has ended, and its pages can be pulled.
     Staged {
         cached_tokens: u32,
@@ -117,7 +122,7 @@ impl Request {
 
     /// A prompt that is computed all at once.
     pub(super) fn prompt(tokens: Vec<TokenId>, salt: BlockHash) -> Self {
-        Self::Prefill { tokens, salt, holder: None, first_chunk: None }
+        Self::Prefill { tokens, salt, holder: None, first_chunk: None, scores: None }
     }
 
     /// A stream from a prompt of one token.
@@ -131,7 +136,7 @@ impl Request {
         Self::stream(BlockHash([0; 16]), 1, Sampling::default())
     }
 
-    pub fn sample() -> Self {
+    pub(super) fn sample() -> Self {
         Self::prompt(Self::SAMPLE.0.into(), Self::SAMPLE.1)
     }
 }

@@ -1,30 +1,27 @@
 //! A worker on real sockets, between its gateways and its vLLM.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, NodeId, Reply, ServedModel};
+use baton_protocol::{Call, CallerId, ItlObjective, ServedModel};
 use baton_runtime::client::Server;
-use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
+use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::io::{AsyncWriteExt, split};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description};
-use super::frames::Frames;
-use super::jobs::Jobs;
-use super::{Action, Engine, Event, Job, Order, Progress, Request, Stages, Worker};
+use super::wire::{self, Socket};
+use super::{Action, Engine, Event, Order, Progress, Stages, Worker};
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
-
-/// Gateways ask for samples more often than this, and for as long as a path is unproved.
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The sidecar's metrics that a worker with a pool of its own would have.
 const POOL_METRICS: [&str; 9] =
@@ -33,19 +30,16 @@ const POOL_METRICS: [&str; 9] =
 pub struct WorkerShell {
     worker: Worker,
     callers: Callers,
-    frames: Frames,
     vllm: Server,
-    jobs: Jobs,
+    /// Orders that have yet to be written. Admission bounds them.
+    orders: Vec<u8>,
+    has_orders: Arc<Notify>,
     allow_faults: bool,
     engine_pid: Option<u32>,
     sidecars: Vec<Server>,
     /// The first rank's, as last seen.
     sidecar_status: Value,
     sidecar_metrics: String,
-    /// One at a time for each source, which is `None` for its own.
-    samples: BTreeMap<Option<NodeId>, JoinHandle<()>>,
-    /// Those that gateways have asked for since it last settled.
-    wanted_samples: Vec<(Option<NodeId>, Request)>,
 }
 
 /// With no `itl_objective`, it picks one that this vLLM can meet.
@@ -60,27 +54,29 @@ pub fn start(
     Driver::start(WorkerShell {
         worker,
         callers: Callers::default(),
-        frames: Frames::default(),
         vllm,
-        jobs: Jobs::new()?,
+        orders: Vec::new(),
+        has_orders: Arc::default(),
         allow_faults,
         engine_pid: None,
         sidecars: Vec::new(),
         sidecar_status: Value::Null,
         sidecar_metrics: String::new(),
-        samples: BTreeMap::new(),
-        wanted_samples: Vec::new(),
     })
 }
 
 /// Serves while vLLM is there, and waits for it while it is not. Returns if it was never set up for Baton.
-pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32)) -> io::Error {
+pub async fn attend(
+    driver: Driver<WorkerShell>,
+    secret: Secret,
+    mut nic_started: impl FnMut(u32),
+) -> io::Error {
     let (vllm, stages) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.stages));
     let mut has_served = false;
     loop {
         wait_for_health(&vllm, &driver).await;
-        let Some(met) = meet(&vllm, stages).await else { continue };
-        let (engine, description) = match met {
+        let Some(met) = meet(&vllm, &secret, stages).await else { continue };
+        let (engine, socket, description) = match met {
             Ok(found) => found,
             Err(error) if !has_served && is_healthy(&vllm).await => return error,
             Err(error) => {
@@ -104,49 +100,66 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
             shell.callers.set_unreached_nic(unreached.clone());
             shell.worker.engine_found(engine);
         });
-        follow(&driver, &description, unreached, &mut nic_started).await;
+        tokio::select! {
+            Err(error) = carry(socket, &driver) => {
+                tracing::warn!(%error, "the link to vLLM's engine has ended");
+            }
+            () = follow(&driver, &sidecars, unreached, &mut nic_started) => {}
+        }
+        driver.with(WorkerShell::lose_engine);
     }
 }
 
-/// Returns once the engine that `known` describes has gone.
+/// Carries orders and reports until the link ends.
+async fn carry(socket: Socket, driver: &Driver<WorkerShell>) -> io::Result<()> {
+    let (mut reader, mut writer) = split(socket);
+    let has_orders = driver.inspect(|shell| shell.has_orders.clone());
+    let write = async {
+        loop {
+            has_orders.notified().await;
+            writer.write_all(&driver.inspect(|shell| mem::take(&mut shell.orders))).await?;
+        }
+    };
+    let read = async {
+        loop {
+            let report = wire::read(&mut reader).await?;
+            driver.with(|shell, now| shell.worker.report(now, report));
+        }
+    };
+    tokio::select! {
+        ended = write => ended,
+        ended = read => ended,
+    }
+}
+
+/// Returns once vLLM is unhealthy or silent, or has other weights.
 async fn follow(
     driver: &Driver<WorkerShell>,
-    known: &Description,
+    sidecars: &[Server],
     mut unreached: Option<Arc<str>>,
     nic_started: &mut impl FnMut(u32),
 ) {
-    let (vllm, sidecars) = (driver.inspect(|shell| shell.vllm.clone()), known.sidecars());
+    let vllm = driver.inspect(|shell| shell.vllm.clone());
     while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
         let look = look_at(&sidecars[0], driver, nic_started);
-        let progress = follow_progress(&sidecars, driver);
-        let ((), is_same_sidecar, ()) = tokio::join!(sleep(POLL_INTERVAL), look, progress);
-        if !is_same_sidecar && is_replaced(&vllm, known).await {
-            tracing::warn!(%vllm, "vLLM has restarted");
-            return driver.with(|shell, now| {
-                shell.worker.engine_is_another();
-                shell.worker.engine_lost(now);
-            });
-        }
+        tokio::join!(sleep(POLL_INTERVAL), look, follow_progress(sidecars, driver));
         if unreached.is_some() {
-            unreached = unreached_nic(&sidecars).await;
+            unreached = unreached_nic(sidecars).await;
             driver.with(|shell, _| shell.callers.set_unreached_nic(unreached.clone()));
         }
     }
-    driver.with(WorkerShell::lose_engine);
-}
-
-/// vLLM may restart between two checks of its health, as when this process is paused. Asking takes a
-/// turn of its engine's loop, so it is not done at every poll.
-async fn is_replaced(vllm: &Server, known: &Description) -> bool {
-    let said = timeout(POLL_WAIT_MAX, client::get::<Description>(vllm, "/baton/engine")).await;
-    matches!(said, Ok(Ok(description)) if description != *known)
 }
 
 /// It takes as long as vLLM is healthy. One that is stopping may never answer, and waits for its callers to go.
-async fn meet(vllm: &Server, stages: Stages) -> Option<io::Result<(Engine, Description)>> {
+async fn meet(
+    vllm: &Server,
+    secret: &Secret,
+    stages: Stages,
+) -> Option<io::Result<(Engine, Socket, Description)>> {
     let ask = async {
         let description: Description = client::get(vllm, "/baton/engine").await?;
-        Ok((description.measure(vllm, stages).await?, description))
+        let (engine, socket) = description.measure(vllm, secret, stages).await?;
+        Ok((engine, socket, description))
     };
     let watch = async {
         sleep(POLL_INTERVAL).await;
@@ -182,17 +195,15 @@ async fn health(vllm: &Server) -> Option<bool> {
     Some(answer.is_ok_and(|(status, _)| status.is_success()))
 }
 
-/// Returns whether the process that answered last time has answered again.
 async fn look_at(
     sidecar: &Server,
     driver: &Driver<WorkerShell>,
     nic_started: &mut impl FnMut(u32),
-) -> bool {
+) {
     let look = async {
         tokio::try_join!(client::get::<Value>(sidecar, "/status"), sidecar.call("/metrics", None))
     };
-    let Ok(Ok((status, (_, metrics)))) = timeout(POLL_INTERVAL, look).await else { return false };
-    let is_same = driver.inspect(|shell| shell.sidecar_status["pid"] == status["pid"]);
+    let Ok(Ok((status, (_, metrics)))) = timeout(POLL_INTERVAL, look).await else { return };
     let nic_pid = |status: &Value| status["nic_pid"].as_u64().map(|pid| pid as u32);
     let (before, after) =
         (driver.inspect(|shell| nic_pid(&shell.sidecar_status)), nic_pid(&status));
@@ -202,7 +213,6 @@ async fn look_at(
     let metrics = String::from_utf8_lossy(&metrics).into();
     driver.inspect(|shell| (shell.sidecar_status, shell.sidecar_metrics) = (status, metrics));
     after.filter(|_| after != before).into_iter().for_each(nic_started);
-    is_same
 }
 
 /// Any rank's copy holds up the whole engine.
@@ -253,8 +263,7 @@ impl WorkerShell {
     }
 
     fn lose_engine(&mut self, now: Duration) {
-        // A vLLM that is stopping may never answer them, and waits for its callers to go.
-        mem::take(&mut self.samples).values().for_each(JoinHandle::abort);
+        self.orders.clear();
         if self.has_its_engine() {
             tracing::warn!(vllm = %self.vllm, "vLLM has gone: waiting for it");
             self.worker.engine_died(now);
@@ -262,37 +271,18 @@ impl WorkerShell {
             self.worker.engine_lost(now);
         }
     }
-}
 
-async fn run(
-    job: Job,
-    request: Request,
-    layout: Arc<str>,
-    vllm: Server,
-    driver: Driver<WorkerShell>,
-) {
-    let tell = |event| driver.post(move |shell, now| shell.worker.handle(now, job, event));
-    if let Err(error) = client::generate(&vllm, &request, Some(&layout), tell).await {
-        tracing::warn!(%error, "vLLM failed a request");
-        // Gateways must hear of a death before they try its cause elsewhere.
-        if !is_healthy(&vllm).await {
-            driver.post(WorkerShell::lose_engine);
+    /// With no engine, no job is left for it to be about.
+    fn order(&mut self, now: Duration, order: &Order) {
+        let Some(info) = &self.worker.info else { return };
+        if let Err(error) = wire::write(order, Some(&info.layout), &mut self.orders)
+            && let Order::Start(job, _) = order
+        {
+            tracing::warn!(%error, "a request is not one for vLLM");
+            self.worker.handle(now, *job, Event::Failed);
         }
+        self.has_orders.notify_one();
     }
-    // If it has ended in another way already, this changes nothing.
-    tell(Event::Failed);
-    driver.post(move |shell, _| shell.jobs.stop(job));
-}
-
-/// The sidecars tell what came of it, so a decode that computes the prompt itself proves nothing.
-async fn run_sample(request: Request, vllm: Server, driver: Driver<WorkerShell>) {
-    let tell = |event| {
-        if let Event::Staged { handle, .. } = event {
-            driver.with(|shell, _| shell.callers.reply_to_all(&Reply::SampleStaged(handle)));
-        }
-    };
-    _ = client::generate(&vllm, &request, None, tell).await;
-    sleep(SAMPLE_INTERVAL).await;
 }
 
 impl Shell for WorkerShell {
@@ -300,35 +290,14 @@ impl Shell for WorkerShell {
         self.worker.tick(now);
     }
 
-    fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
+    fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
         while let Some(action) = self.worker.poll_action() {
             match action {
-                Action::Reply(caller, reply) => {
-                    self.frames.push(now, (caller, reply), |to, it| self.callers.reply(to, it));
-                }
-                Action::Order(Order::Start(job, request)) => {
-                    // With no engine, it is one that no vLLM has.
-                    let layout = self.worker.info.as_ref().map(|it| it.layout.clone());
-                    let (layout, vllm) = (layout.unwrap_or_default(), self.vllm.clone());
-                    self.jobs.start(job, run(job, request, layout, vllm, driver.clone()));
-                }
-                Action::Order(Order::Advance(..)) => unreachable!("each slice is a request"),
-                Action::Order(Order::Lend(_)) => {}
-                Action::Order(Order::Stop(job)) => self.jobs.stop(job),
-                Action::Order(Order::HandOff(job)) => {
-                    self.worker.handle(now, job, Event::HandedOff(None))
-                }
+                Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Action::Order(order) => self.order(now, &order),
             }
         }
-        let wanted = mem::take(&mut self.wanted_samples);
-        for (source, request) in wanted.into_iter().filter(|_| self.worker.info.is_some()) {
-            self.samples.retain(|_, sample| !sample.is_finished());
-            let run = || tokio::spawn(run_sample(request, self.vllm.clone(), driver.clone()));
-            self.samples.entry(source).or_insert_with(run);
-        }
-        let streams = self.worker.decode.stepping();
-        let due_at = self.frames.flush(now, streams, |to, it| self.callers.reply(to, it));
-        Some(self.worker.wake_at().min(due_at.unwrap_or(Duration::MAX)))
+        Some(self.worker.wake_at())
     }
 }
 
@@ -338,13 +307,6 @@ impl Callee for WorkerShell {
     }
 
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
-        match &call {
-            Call::StageSample => self.wanted_samples.push((None, Request::sample())),
-            Call::PullSample { source, handle } => self
-                .wanted_samples
-                .push((Some(*source), Request::FetchSample { handle: handle.clone() })),
-            _ => {}
-        }
         self.worker.call(now, caller, call);
     }
 
@@ -409,7 +371,7 @@ impl Admin for WorkerShell {
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -431,19 +393,6 @@ mod tests {
         };
         driver.with(|shell, _| shell.worker.engine_found(engine));
         driver
-    }
-
-    #[tokio::test]
-    async fn a_worker_hangs_up_on_a_lost_vllm_that_has_its_sample() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let driver = with_an_engine(Server::at(listener.local_addr().unwrap().to_string()));
-        driver.with(|shell, now| shell.call(now, CallerId(1), Call::StageSample));
-        let (mut call, _) = listener.accept().await.unwrap();
-        driver.with(WorkerShell::lose_engine);
-        let hung_up = timeout(3 * POLL_WAIT_MAX, copy(&mut call, &mut sink())).await.is_ok();
-        assert!(hung_up, "each waited for the other");
-        driver.with(|shell, now| shell.call(now, CallerId(1), Call::StageSample));
-        assert!(driver.inspect(|shell| shell.samples.is_empty()));
     }
 
     #[tokio::test]
@@ -469,19 +418,43 @@ mod tests {
         server
     }
 
+    /// A vLLM that stands for its own sidecar, and is always healthy. Returns its worker's link.
+    async fn link_of_a_worker() -> (Driver<WorkerShell>, TcpStream) {
+        let links = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sidecar = server_that_says(json!({"layout": ""})).await;
+        let vllm = json!({"identity": "", "pid": 1, "agents": [sidecar.address()], "pool_tokens": 1,
+            "block_tokens": 1, "context_tokens": 1, "streams_max": 1, "grammar_backend": "",
+            "link_port": links.local_addr().unwrap().port()});
+        let driver =
+            start(PREFILL, ServedModel::default(), server_that_says(vllm).await, None, false)
+                .unwrap();
+        tokio::spawn(attend(driver.clone(), Secret::new(""), drop));
+        let (mut link, _) = links.accept().await.unwrap();
+        link.write_all(&[1; 33]).await.unwrap();
+        let staged = r#"{"Step": [[0, {"Staged": {"cached_tokens": 0, "handle": ""}}]]}"#;
+        let frame = [&(staged.len() as u64).to_le_bytes(), staged.as_bytes()].concat();
+        link.write_all(&frame.repeat(3)).await.unwrap();
+        driver.until(|shell| shell.worker.info.is_some()).await;
+        (driver, link)
+    }
+
     #[tokio::test]
     async fn a_restart_of_vllm_that_no_health_check_saw_is_noticed() {
-        let description = |pid: u32| {
-            json!({"identity": "", "pid": pid, "agents": ["127.0.0.1:0"], "pool_tokens": 1,
-                "block_tokens": 1, "context_tokens": 1, "streams_max": 1, "grammar_backend": ""})
-        };
-        for (pid, is_another) in [(1, false), (2, true)] {
-            let driver = with_an_engine(server_that_says(description(pid)).await);
-            let known = serde_json::from_value(description(1)).unwrap();
-            let wait = if is_another { 3 * POLL_WAIT_MAX } else { 3 * POLL_INTERVAL };
-            _ = timeout(wait, follow(&driver, &known, None, &mut drop)).await;
-            assert_eq!(driver.inspect(|shell| shell.worker.info.is_none()), is_another);
-        }
+        let (driver, link) = link_of_a_worker().await;
+        sleep(3 * POLL_INTERVAL).await;
+        assert!(driver.inspect(|shell| shell.worker.info.is_some()));
+        drop(link);
+        let lost = driver.until(|shell| shell.worker.info.is_none());
+        timeout(3 * POLL_WAIT_MAX, lost).await.expect("it kept its engine");
+    }
+
+    #[tokio::test]
+    async fn a_worker_hangs_up_on_a_lost_vllm_that_has_its_sample() {
+        let (driver, mut link) = link_of_a_worker().await;
+        driver.with(|shell, now| shell.call(now, CallerId(1), Call::StageSample));
+        driver.with(WorkerShell::lose_engine);
+        let hung_up = timeout(3 * POLL_WAIT_MAX, copy(&mut link, &mut sink())).await.is_ok();
+        assert!(hung_up, "each waited for the other");
     }
 
     #[tokio::test]
@@ -493,7 +466,8 @@ mod tests {
             drop(listener);
             _ = copy(&mut call, &mut sink()).await;
         };
-        let both = async { tokio::join!(meet(&vllm, PREFILL), stop) };
+        let secret = Secret::new("");
+        let both = async { tokio::join!(meet(&vllm, &secret, PREFILL), stop) };
         let (met, ()) = timeout(3 * POLL_WAIT_MAX, both).await.expect("each waited for the other");
         assert!(met.is_none());
     }

@@ -195,13 +195,31 @@ fn a_token_costs_no_more_in_a_large_batch() {
         let step = |number: u64| {
             let (began, token) = (Instant::now(), Event::Tokens(vec![TokenId(7)], None));
             (1..=streams).for_each(|job| worker.handle(ms(50 * number), Job(job), token.clone()));
-            assert!(actions(&mut worker).len() as u64 >= streams);
+            let [.., Action::Reply(_, Reply::Step(step))] = &actions(&mut worker)[..] else {
+                panic!()
+            };
+            assert_eq!(step.tokens.len() as u64, streams);
             began.elapsed() / streams as u32
         };
         (0..90).map(step).min().unwrap()
     };
     let (small, large) = (time_of_a_token(16), time_of_a_token(1024));
     assert!(large < 5 * small, "{small:?} among 16 streams, and {large:?} among 1,024");
+}
+
+#[test]
+fn no_reply_overtakes_a_token() {
+    let (mut outbox, token) = (Outbox::default(), || Reply::Step(Step::default()));
+    for (to, reply) in
+        [(1, token()), (2, token()), (1, token()), (1, Reply::EngineLost), (1, token())]
+    {
+        outbox.reply(CallerId(to), reply);
+    }
+    let sent = outbox.actions.iter().map(|action| match action {
+        Action::Reply(to, reply) => (to.0, matches!(reply, Reply::Step(_))),
+        Action::Order(_) => unreachable!(),
+    });
+    assert_eq!(Vec::from_iter(sent), [(1, true), (2, true), (1, false), (1, true)]);
 }
 
 #[test]

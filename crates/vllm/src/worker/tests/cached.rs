@@ -1,4 +1,4 @@
-//! A prompt is priced and sliced by what vLLM is likely to have cached.
+//! A prompt is priced by what vLLM is likely to have cached.
 
 use super::shares::Bench;
 use super::*;
@@ -23,12 +23,15 @@ fn having_computed(shared: usize) -> Bench {
     bench
 }
 
-/// Whether vLLM is given all of that prompt at once.
-fn goes_whole(bench: &mut Bench, tenant: u8, salt: &str, shared: usize) -> bool {
+/// Whether all of that prompt's shared tokens are taken to be cached.
+fn is_hinted(bench: &mut Bench, tenant: u8, salt: &str, shared: usize) -> bool {
     assert!(ask(bench, 99, tenant, salt, shared));
-    let is_whole = bench.jobs.back().unwrap().1 == shared + 10;
+    let is_hinted = bench.replies.iter().rev().find_map(|(_, reply)| match reply {
+        Reply::Accepted { cached_tokens, .. } => Some(*cached_tokens as usize == shared),
+        _ => None,
+    });
     bench.worker.call(bench.now, GATEWAY, Call::Abort(AttemptId(99)));
-    is_whole
+    is_hinted.unwrap()
 }
 
 #[test]
@@ -85,18 +88,18 @@ fn a_shared_pass_goes_on_for_those_that_are_not_cancelled() {
 }
 
 #[test]
-fn what_follows_a_cached_prefix_is_still_sliced() {
+fn what_follows_a_cached_prefix_is_still_in_chunks() {
     let mut bench = having_computed(1600);
     assert!(ask(&mut bench, 2, 0, SALT, 4000));
-    assert!((1601..=2000).contains(&bench.jobs[0].1));
+    assert!((1..=400).contains(&bench.chunks[0].1));
     while bench.compute() {}
     assert_eq!(bench.staged(2).map(|(_, cached)| cached), Some(1600));
 }
 
 #[test]
 fn a_hint_is_private_to_its_tenant_and_salt() {
-    for (tenant, salt, is_whole) in [(0, SALT, true), (1, SALT, false), (0, "other", false)] {
-        assert_eq!(goes_whole(&mut having_computed(4000), tenant, salt, 4000), is_whole);
+    for (tenant, salt, is_hit) in [(0, SALT, true), (1, SALT, false), (0, "other", false)] {
+        assert_eq!(is_hinted(&mut having_computed(4000), tenant, salt, 4000), is_hit);
     }
 }
 
@@ -104,10 +107,10 @@ fn a_hint_is_private_to_its_tenant_and_salt() {
 fn cancelled_prompts_leave_no_hint_and_push_others_out() {
     let mut bench = having_computed(4000);
     for salt in 0..POOL_TOKENS / 100 {
-        assert!(!goes_whole(&mut bench, 1, &salt.to_string(), 400));
+        assert!(!is_hinted(&mut bench, 1, &salt.to_string(), 400));
     }
-    assert!(!goes_whole(&mut bench, 0, SALT, 4000));
-    assert!((0..20).all(|_| !goes_whole(&mut bench, 2, SALT, 400)));
+    assert!(!is_hinted(&mut bench, 0, SALT, 4000));
+    assert!((0..20).all(|_| !is_hinted(&mut bench, 2, SALT, 400)));
 }
 
 #[test]
@@ -115,7 +118,7 @@ fn a_new_vllm_has_nothing_cached() {
     let mut bench = having_computed(4000);
     bench.worker.engine_lost(bench.now);
     bench.worker.engine_found(engine(256));
-    assert!(!goes_whole(&mut bench, 0, SALT, 4000));
+    assert!(!is_hinted(&mut bench, 0, SALT, 4000));
 }
 
 #[test]
@@ -130,7 +133,7 @@ fn a_wrong_hint_fails_nothing_and_is_not_repeated() {
 
     assert!(ask(&mut bench, 4, 0, SALT, 8000));
     while bench.compute() {}
-    assert!(!goes_whole(&mut bench, 0, SALT, 8000));
+    assert!(!is_hinted(&mut bench, 0, SALT, 8000));
 }
 
 #[test]
@@ -141,5 +144,7 @@ fn hints_are_used_again_once_vllm_has_a_hit() {
         assert!(ask(&mut bench, attempt, 0, SALT, 4000));
         while bench.compute() {}
     }
-    assert!(goes_whole(&mut bench, 0, SALT, 4000));
+    bench.cached[0] = 4000;
+    assert!(ask(&mut bench, 4, 0, SALT, 4000) && bench.compute());
+    assert!(is_hinted(&mut bench, 0, SALT, 4000));
 }

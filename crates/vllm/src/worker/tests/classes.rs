@@ -68,14 +68,14 @@ fn long_prompt(attempt: u8, due_in_ms: u64) -> Call {
 }
 
 #[test]
-fn an_interactive_prompt_waits_for_only_one_short_slice_of_a_batch_prompt() {
+fn an_interactive_prompt_waits_for_only_one_short_chunk_of_a_batch_prompt() {
     let mut worker = worker(Role::Prefill);
     worker.call(NOW, GATEWAY, batch(long_prompt(1, 4000)));
-    let slice = actions(&mut worker).into_iter().find_map(|it| match it {
-        Action::Order(Order::Start(_, Request::Prefill { tokens, .. })) => Some(tokens.len()),
+    let chunk = actions(&mut worker).into_iter().find_map(|it| match it {
+        Action::Order(Order::Start(_, Request::Prefill { first_chunk, .. })) => first_chunk,
         _ => None,
     });
-    assert_eq!((slice, load(&worker).queue_time), (Some(80), Duration::ZERO));
+    assert_eq!((chunk, load(&worker).queue_time), (Some(80), Duration::ZERO));
     assert!(is_admitted(&mut worker, prompt(2, 1, 280)));
 }
 

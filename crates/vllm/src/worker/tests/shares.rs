@@ -19,7 +19,7 @@ pub(super) fn is_said_alive(worker: &mut Worker, now: Duration, attempt: u64) ->
     actions(worker);
     worker.tick(now);
     actions(worker).iter().any(|it| {
-        matches!(it, Action::Reply(_, Reply::Step(step)) if step.runs[0].attempt == AttemptId(attempt))
+        matches!(it, Action::Reply(_, Reply::Step(step)) if step.runs.iter().any(|it| it.attempt.0 == attempt))
     })
 }
 
@@ -243,16 +243,24 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
     assert_eq!(Vec::from_iter(begun), [6]);
 }
 
-/// A prefill whose vLLM takes as long as it was measured to, for one job at a time.
+/// A prefill whose vLLM takes as long as it was measured to, for one chunk at a time.
 pub(super) struct Bench {
     pub(super) worker: Worker,
     pub(super) now: Duration,
     pub(super) has_prefix_cache: bool,
-    /// The length of each job, and its tenant.
-    pub(super) jobs: VecDeque<(Job, usize, u8)>,
+    /// The chunks that it may compute, in turn.
+    pub(super) chunks: VecDeque<(Job, usize)>,
+    jobs: BTreeMap<Job, Pass>,
     pub(super) cached: [usize; 4],
     computed: usize,
     pub(super) replies: Vec<(Duration, Reply)>,
+}
+
+struct Pass {
+    tenant: usize,
+    length: usize,
+    /// What was cached of it, and how far it has got.
+    begun: Option<(usize, usize)>,
 }
 
 impl Bench {
@@ -262,7 +270,8 @@ impl Bench {
             worker,
             now: Duration::ZERO,
             has_prefix_cache: true,
-            jobs: VecDeque::new(),
+            chunks: VecDeque::new(),
+            jobs: BTreeMap::new(),
             cached: Default::default(),
             computed: 0,
             replies: Vec::new(),
@@ -284,10 +293,18 @@ impl Bench {
         for action in actions(&mut self.worker) {
             match action {
                 Action::Reply(_, reply) => self.replies.push((self.now, reply)),
-                Action::Order(Order::Start(job, Request::Prefill { tokens, salt, .. })) => {
-                    self.jobs.push_back((job, tokens.len(), salt.0[0]));
+                Action::Order(Order::Start(
+                    job,
+                    Request::Prefill { tokens, salt, first_chunk, .. },
+                )) => {
+                    let (tenant, length) = (salt.0[0].into(), tokens.len());
+                    self.jobs.insert(job, Pass { tenant, length, begun: None });
+                    self.chunks.push_back((job, first_chunk.map_or(length, |it| it as usize)));
                 }
-                Action::Order(Order::Stop(job)) => self.jobs.retain(|it| it.0 != job),
+                Action::Order(Order::Advance(job, tokens)) => {
+                    self.chunks.push_back((job, tokens as usize))
+                }
+                Action::Order(Order::Stop(job)) => self.chunks.retain(|it| it.0 != job),
                 other => panic!("{other:?}"),
             }
         }
@@ -303,12 +320,21 @@ impl Bench {
     }
 
     pub(super) fn compute(&mut self) -> bool {
-        let Some((job, tokens, tenant)) = self.jobs.pop_front() else { return false };
-        let cached = &mut self.cached[usize::from(tenant)];
-        let found = if self.has_prefix_cache && *cached < tokens { *cached } else { 0 };
-        (*cached, self.computed) = (tokens, self.computed + tokens - found);
-        self.wait(ms(40 + (tokens - found) as u64));
-        let event = Event::Staged { cached_tokens: found as u32, handle: "{}".into() };
+        let Some((job, allowed)) = self.chunks.pop_front() else { return false };
+        let Pass { tenant, length, begun } = self.jobs.get_mut(&job).unwrap();
+        let cached = &mut self.cached[*tenant];
+        let found = if self.has_prefix_cache && cached < length { *cached } else { 0 };
+        let (found, done) = begun.get_or_insert((found, found));
+        let tokens = allowed.min(*length - *done);
+        *done += tokens;
+        (*cached, self.computed) = (*done, self.computed + tokens);
+        let cached_tokens = *found as u32;
+        let event = if done == length {
+            Event::Staged { cached_tokens, handle: "{}".into() }
+        } else {
+            Event::Computed { tokens: *done as u32, cached_tokens }
+        };
+        self.wait(ms(40 + tokens as u64));
         self.worker.handle(self.now, job, event);
         self.settle();
         true
@@ -358,11 +384,11 @@ fn a_flood_of_short_prompts_does_not_starve_a_long_one() {
 }
 
 #[test]
-fn with_no_prefix_cache_a_long_prompt_is_not_computed_again_for_each_slice() {
+fn with_no_prefix_cache_a_long_prompt_is_not_computed_again_for_each_chunk() {
     let mut bench = Bench { has_prefix_cache: false, ..Bench::new() };
     assert!(bench.ask(0, 0, 10_000));
     while bench.compute() {}
-    assert!(bench.staged(0).is_some() && bench.computed < 12_000);
+    assert!(bench.staged(0).is_some() && bench.computed == 10_000);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn a_decode_offers_a_conversation_and_its_answer_to_that_tenant_alone() {
 }
 
 #[test]
-fn a_prefill_with_a_tier_begins_its_first_slice_after_what_the_decode_holds() {
+fn a_prefill_with_a_tier_counts_on_and_asks_for_what_the_decode_holds() {
     for has_tier in [true, false] {
         let destination = grant(&mut decode_after_a_turn(20_000), 2, 0, 2200);
         let Call::Prefill(usual) = prompt(2, 0, 30_000) else { unreachable!() };
@@ -57,12 +57,17 @@ fn a_prefill_with_a_tier_begins_its_first_slice_after_what_the_decode_holds() {
         let order = Prefill { tokens, blocks, destination, may_fetch_from, ..usual };
         let mut prefill = with_a_tier(Role::Prefill, 20_000 * u64::from(has_tier));
         prefill.call(NOW, GATEWAY, Call::Prefill(order));
-        let slice = actions(&mut prefill).into_iter().find_map(|action| match action {
-            Action::Order(Order::Start(_, Request::Prefill { tokens, holder, .. })) => {
-                Some((tokens.len() == 2200, holder.map(|it| it.addresses)))
+        let (mut cached, mut asked) = (None, None);
+        for action in actions(&mut prefill) {
+            match action {
+                Action::Reply(_, Reply::Accepted { cached_tokens, .. }) => {
+                    cached = Some(cached_tokens)
+                }
+                Action::Order(Order::Start(_, Request::Prefill { holder, .. })) => asked = holder,
+                _ => {}
             }
-            _ => None,
-        });
-        assert_eq!(slice, Some((has_tier, has_tier.then(|| "a,b".into()))));
+        }
+        assert_eq!(cached, Some(if has_tier { 2080 } else { 0 }));
+        assert_eq!(asked.map(|it| it.addresses), has_tier.then(|| "a,b".into()));
     }
 }

@@ -1,0 +1,94 @@
+"""Holds each of a worker's prompts to the tokens that it has been allowed, so that the worker orders them.
+
+A prompt that waits keeps its blocks and its place in the batch, until another request lacks either.
+The connector alone does not load this.
+"""
+
+from typing import Any
+
+from vllm.v1.request import Request, RequestStatus
+
+from .hooks import find
+
+
+class Chunks:
+    def __init__(self, scheduler: Any) -> None:
+        self._scheduler = scheduler
+        # How many more tokens each may be scheduled for.
+        self._allowed: dict[Request, int] = {}
+        # Those whose chunk has yet to be reported.
+        self._under_way: set[Request] = set()
+        # How many of each prompt's tokens a step may have, beside streams.
+        self._lent: int | None = None
+        self._lacked_blocks = False
+        # It has this name from 0.36 on.
+        name = "_clip_prefill_chunk_end"
+        name = name if hasattr(scheduler, name) else "_reserve_prefill_lookahead"
+        clip = find(scheduler, name, "request", "num_computed_tokens", "num_new_tokens")
+        is_ready = find(scheduler, "_handle_blocked_waiting_request", "request")
+        plan = find(scheduler, "schedule")
+        allocate = find(scheduler.kv_cache_manager, "allocate_slots")
+        # A recurrent state is kept only at the end of a block.
+        is_recurrent = scheduler.need_mamba_block_aligned_split
+        step = getattr(scheduler, "prefill_chunk_alignment", 1)
+        step = scheduler.block_size if is_recurrent else step
+
+        def clip_chunk(request: Request, computed: int, wanted: int) -> Any:
+            if (allowed := self._allowed.get(request)) is None:
+                return clip(request, computed, wanted)
+            allowed = min(allowed, self._lent or allowed)
+            tokens = min(wanted, allowed + -(computed + allowed) % step)
+            # vLLM may forbid a chunk to end just before its prompt does.
+            return allowed and (clip(request, computed, tokens) or clip(request, computed, wanted))
+
+        def allocate_slots(*arguments: Any, **named: Any) -> Any:
+            blocks = allocate(*arguments, **named)
+            self._lacked_blocks |= blocks is None
+            return blocks
+
+        def schedule(*arguments: Any, **named: Any) -> Any:
+            self._lacked_blocks = False
+            output = plan(*arguments, **named)
+            for request in self._under_way:
+                tokens = output.num_scheduled_tokens.get(request.request_id, 0)
+                self._allowed[request] = max(0, self._allowed[request] - tokens)
+            return output
+
+        setattr(scheduler, name, clip_chunk)
+        scheduler._handle_blocked_waiting_request = lambda it: self._may_run(it) and is_ready(it)
+        scheduler.kv_cache_manager.allocate_slots, scheduler.schedule = allocate_slots, schedule
+
+    def allow(self, request: Request, tokens: int) -> None:
+        self._allowed[request] = self._allowed.get(request, 0) + tokens
+        self._under_way.add(request)
+
+    def lend(self, tokens: int | None) -> None:
+        self._lent = tokens
+
+    def remove(self, request: Request) -> None:
+        self._allowed.pop(request, None)
+        self._under_way.discard(request)
+
+    def gives_way(self, request: Request) -> bool:
+        """Whether it is to be preempted. The prefix cache then keeps what it can of its blocks."""
+        if request not in self._allowed or request in self._under_way:
+            return False
+        scheduler = self._scheduler
+        others = (it for it in scheduler.requests.values() if it.status != RequestStatus.RUNNING)
+        is_full = len(scheduler.running) >= scheduler.max_num_active_reqs
+        return self._lacked_blocks or (is_full and any(map(self._may_run, others)))
+
+    def take_ended(self) -> list[tuple[Request, dict[str, object]]]:
+        """The prompts whose chunks have ended since the last call, each with its event."""
+        ended = [it for it in self._under_way if not (self._allowed[it] or it.num_in_flight_tokens)]
+        ended = [it for it in ended if not it.is_finished()]
+        self._under_way.difference_update(ended)
+        return [(it, {"Computed": _progress(it)}) for it in ended]
+
+    def _may_run(self, request: Request) -> bool:
+        return self._allowed.get(request) != 0
+
+
+def _progress(request: Request) -> dict[str, int]:
+    cached_tokens = request.prefill_stats.num_cached_tokens if request.prefill_stats else 0
+    return {"tokens": request.num_computed_tokens, "cached_tokens": cached_tokens}

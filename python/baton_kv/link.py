@@ -1,0 +1,233 @@
+"""The engine link: a socket in vLLM's engine, over which Baton's worker gives orders and hears of each step.
+
+No token passes through the API server. `crates/vllm/src/worker/wire.rs` describes the frames.
+The connector alone does not load this.
+"""
+
+import hmac
+import json
+import secrets
+import socket
+import struct
+from array import array
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from io import BufferedIOBase
+from queue import SimpleQueue
+from threading import Thread
+from typing import Any
+
+from vllm.v1.engine import EngineCoreOutputs, EngineCoreRequestType
+from vllm.v1.request import Request, RequestStatus
+
+from .chunks import Chunks
+from .hooks import LISTEN, find
+from .jobs import Event, Inputs, Rejected, events_of
+from .secret import proofs
+from .sidecar import log
+
+HEAD = struct.Struct("<II")
+PROOF_SECONDS = 10
+# In the engine's queue of input, this marks a function that its thread is to call.
+CALL = object()
+
+
+@dataclass(eq=False)
+class Link:
+    """One worker's connection, and what it has yet to be sent."""
+
+    frames: SimpleQueue[bytes | None] = field(default_factory=SimpleQueue)
+    requests: dict[int, Request] = field(default_factory=dict)
+    events: list[tuple[int, Event]] = field(default_factory=list)
+    words: list[int] = field(default_factory=list)
+
+    def send(self, head: object, words: list[int]) -> None:
+        text = json.dumps(head).encode()
+        self.frames.put(HEAD.pack(len(text), len(words)) + text + array("I", words).tobytes())
+
+    def flush(self) -> None:
+        if self.events or self.words:
+            self.send({"Step": self.events}, self.words)
+            self.events, self.words = [], []
+
+
+class Links:
+    """Each link's own thread reads orders and prepares requests. The engine's thread does the rest."""
+
+    def __init__(self, core: Any, chunks: Chunks) -> None:
+        self._core, self._chunks = core, chunks
+        self._inputs: Inputs | None = None
+        self._ports: dict[str, int] = {}
+        self._links: set[Link] = set()
+        # By their requests' ids.
+        self._jobs: dict[str, tuple[Link, int]] = {}
+        handle, step = find(core, "_handle_client_request"), find(core, "_process_engine_step")
+        put = core.output_queue.put_nowait
+
+        def handle_client_request(kind: object, request: Any) -> None:
+            request() if kind is CALL else handle(kind, request)
+
+        def process_engine_step() -> Any:
+            executed = step()
+            self._report()
+            return executed
+
+        def put_output(item: Any) -> None:
+            # The API server gets them too, for its metrics.
+            put(item)
+            if item == core.ENGINE_CORE_DEAD:
+                for link in self._links:
+                    link.frames.put(None)
+            elif any(it.request_id in self._jobs for it in item[1].outputs):
+                self._take(item[1])
+                self._report()
+
+        core._handle_client_request = handle_client_request
+        core._process_engine_step = process_engine_step
+        core.output_queue.put_nowait = put_output
+        setattr(core, LISTEN, self.listen)
+
+    def listen(self, host: str) -> int:
+        """Returns the port. The API server calls this, with its own address."""
+        self._inputs = self._inputs or Inputs(self._core)
+        if host not in self._ports:
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            listener = socket.create_server((host, 0), family=family)
+            self._ports[host] = listener.getsockname()[1]
+            _start(self._accept, listener)
+        return self._ports[host]
+
+    def tell(self, request: Request, event: Event) -> None:
+        """Reports it at once, if the request is a worker's."""
+        if found := self._jobs.get(request.request_id):
+            found[0].events.append((found[1], event))
+            found[0].flush()
+
+    def _accept(self, listener: socket.socket) -> None:
+        while True:
+            with suppress(OSError):
+                _start(self._serve, listener.accept()[0])
+
+    def _serve(self, peer: socket.socket) -> None:
+        link = Link()
+        with peer, peer.makefile("rb") as reader, suppress(OSError, EOFError):
+            if not _knows_the_secret(peer, reader):
+                return log.warning("Baton refused a worker that does not have this vLLM's secret")
+            _start(_write, peer, link.frames)
+            self._call(self._links.add, link)
+            try:
+                while True:
+                    text_bytes, words = HEAD.unpack(_read(reader, HEAD.size))
+                    order = json.loads(_read(reader, text_bytes))
+                    self._obey(link, order, array("I", _read(reader, 4 * words)).tolist())
+            finally:
+                self._call(self._close, link)
+
+    def _obey(self, link: Link, order: dict[str, Any], tokens: list[int]) -> None:
+        assert self._inputs
+        match order:
+            case {"job": job, "start": body, "chunk": chunk}:
+                try:
+                    self._call(self._add, link, job, self._inputs.prepare(body, tokens), chunk)
+                except Rejected as error:
+                    link.send({"Step": [(job, {"Rejected": str(error)[:1000]})]}, [])
+                except Exception:  # noqa: BLE001 - as in vLLM, it fails only its own request
+                    log.exception("Baton could not prepare a request")
+                    link.send({"Step": [(job, "Failed")]}, [])
+            case {"job": job, "advance": count}:
+                self._call_with_request(link, job, lambda it: self._chunks.allow(it, count))
+            case {"lend": count}:
+                self._call(self._chunks.lend, count)
+            case {"job": job, "hand_off": True}:
+                self._call_with_request(link, job, lambda it: self.tell(it, {"HandedOff": None}))
+            case {"job": job, "stop": True}:
+                self._call_with_request(link, job, self._stop)
+            case _:
+                raise ValueError(f"an order with {[*order]}: use one version of Baton for both")
+
+    def _call(self, function: Callable[..., object], *arguments: object) -> None:
+        self._core.input_queue.put_nowait((CALL, partial(function, *arguments)))
+
+    def _call_with_request(self, link: Link, job: int, act: Callable[[Request], None]) -> None:
+        """The job may have ended meanwhile."""
+        self._call(lambda: act(link.requests[job]) if job in link.requests else None)
+
+    def _add(self, link: Link, job: int, request: Request, chunk: int | None) -> None:
+        link.requests[job], self._jobs[request.request_id] = request, (link, job)
+        if chunk is not None:
+            self._chunks.allow(request, chunk)
+        # It belongs to no wave, so a data-parallel engine that is idle wakes the others.
+        self._core._handle_client_request(EngineCoreRequestType.ADD, (request, -1))
+
+    def _stop(self, request: Request) -> None:
+        self._forget(request.request_id)
+        finish = self._core.scheduler.finish_requests
+        self._core._send_abort_outputs(finish(request.request_id, RequestStatus.FINISHED_ABORTED))
+
+    def _forget(self, id: str) -> None:
+        link, job = self._jobs.pop(id)
+        self._chunks.remove(link.requests.pop(job))
+
+    def _close(self, link: Link) -> None:
+        self._links.remove(link)
+        link.frames.put(None)
+        self._chunks.lend(None)
+        for request in [*link.requests.values()]:
+            self._stop(request)
+
+    def _take(self, step: EngineCoreOutputs) -> None:
+        # From 0.36 on, a step has all of its log-probabilities in one array.
+        packed = getattr(step, "packed_logprobs", None)
+        for place, output in enumerate(step.outputs):
+            if (found := self._jobs.get(output.request_id)) is None:
+                continue
+            link, job = found
+            params = link.requests[job].sampling_params
+            assert params
+            if output.finish_reason is None and params.logprobs is None:
+                for token in output.new_token_ids:
+                    link.words += job & 0xFFFFFFFF, job >> 32, token
+                continue
+            rows = packed.slice_request(place) if packed else getattr(output, "new_logprobs", None)
+            link.events += ((job, it) for it in events_of(output, params, rows))
+            if output.finish_reason is not None:
+                self._forget(output.request_id)
+
+    def _report(self) -> None:
+        for request, event in self._chunks.take_ended():
+            link, job = self._jobs[request.request_id]
+            link.events.append((job, event))
+        for link in self._links:
+            link.flush()
+
+
+def _knows_the_secret(peer: socket.socket, reader: BufferedIOBase) -> bool:
+    peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+    peer.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    peer.settimeout(PROOF_SECONDS)
+    peer.sendall(challenge := secrets.token_bytes(32))
+    proof = _read(reader, 32)
+    is_known = any(hmac.compare_digest(proof, it) for it in proofs(b"engine link" + challenge))
+    peer.sendall(bytes([is_known]))
+    peer.settimeout(None)
+    return is_known
+
+
+def _read(reader: BufferedIOBase, count: int) -> bytes:
+    if len(data := reader.read(count)) < count:
+        raise EOFError
+    return data
+
+
+def _write(peer: socket.socket, frames: SimpleQueue[bytes | None]) -> None:
+    """A worker that does not read holds up no step. What waits for it ends with its streams."""
+    with suppress(OSError):
+        while frame := frames.get():
+            peer.sendall(frame)
+        peer.shutdown(socket.SHUT_RDWR)
+
+
+def _start(function: Callable[..., None], *arguments: object) -> None:
+    Thread(target=function, args=arguments, name="baton-link", daemon=True).start()
