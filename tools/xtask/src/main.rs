@@ -43,6 +43,7 @@ usage: cargo xtask TASK
   measure-vllm      time NIXL and Baton on the same cores
   measure-classes   time an interactive first token on vLLM, alone and beside batch work
   measure-gateway   time vllm-router with NIXL, and Baton's gateway
+  measure-link      count the tokens that vLLM's HTTP server and the engine link can carry
   measure-renders   time the render of a long conversation's next turn
   measure-routes    time each route through Baton, and on one plain vLLM
   measure-tier      time a conversation's later turns on vLLM, with the second tier off and on
@@ -87,6 +88,7 @@ fn perform(task: &[&str]) -> Result<ExitCode> {
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
         ["compare-vllm-versions"] => vllm::compare_versions(),
         ["measure-vllm", arguments @ ..] => vllm::script("measure.py", arguments),
+        ["measure-link", arguments @ ..] => vllm::script("measure_link.py", arguments),
         ["measure-renders"] => vllm::script("measure_renders.py", &[]),
         ["measure-routes", arguments @ ..] => vllm::script("measure_routes.py", arguments),
         ["measure-classes", arguments @ ..] => vllm::script("measure_classes.py", arguments),
