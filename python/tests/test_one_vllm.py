@@ -5,12 +5,14 @@ It has no prefix cache, so it is its own judge when it is given no `kv_transfer_
 
 import json
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from clients import Json, Judge, ask, chat, prefill_half, user
-from fleet import HTTP, VERSION, Vllm, running
+from fleet import HTTP, VERSION, Vllm, running, wait_until
 from gateway import CITY, engine
+from link import Link
 from scenarios import last_tokens_only
 
 
@@ -26,6 +28,13 @@ def vllm(logs: Path) -> Iterator[Vllm]:
 @pytest.fixture(scope="module")
 def judge(vllm: Vllm, logs: Path) -> Judge:
     return Judge(vllm, logs / "record.jsonl")
+
+
+@pytest.fixture
+def link(vllm: Vllm) -> Iterator[Link]:
+    with closing(Link(vllm)) as link:
+        yield link
+    wait_until(lambda: not vllm.metrics().sum("vllm:kv_cache_usage_perc"), "its jobs had ended", 60)
 
 
 def short(number: int) -> Json:
@@ -68,3 +77,47 @@ def test_what_batons_worker_asks_of_the_engine(vllm: Vllm) -> None:
     assert ending(baton_layout=vllm.sidecar()["layout"]) == (200, "length")
     assert ending(baton_layout="another") == (500, None)
     assert ending(baton_sample=True) == (200, "abort")
+
+
+def test_the_link_is_only_for_a_worker_with_the_secret(vllm: Vllm) -> None:
+    with closing(Link(vllm, "another secret")) as link:
+        assert not link.is_accepted and link.reader.read() == b""
+
+
+def test_a_prompt_advances_only_as_it_is_allowed(vllm: Vllm, link: Link) -> None:
+    def counts() -> list[float]:
+        names = "generation_tokens_total", "time_to_first_token_seconds_count"
+        return [vllm.metrics().sum(f"vllm:{it}") for it in names]
+
+    prompt, before = [*range(100, 200)], counts()
+    job = link.prefill(prompt, chunk=40)
+    assert link.next(job) == {"Computed": {"tokens": 40, "cached_tokens": 0}}
+    whole = link.answer(link.start(prompt, {}, max_tokens=6, ignore_eos=True))
+    link.order(job=job, advance=7)
+    assert link.next(job) == {"Computed": {"tokens": 47, "cached_tokens": 0}}
+    link.order(job=job, advance=1000)
+    handle = json.loads(link.next(job)["Staged"]["handle"])
+    fetched = vllm.fetches("arrived")
+    assert link.answer(link.start(prompt, handle, max_tokens=6, ignore_eos=True)) == whole
+    assert vllm.fetches("arrived") == fetched + 1
+    wait_until(lambda: counts() == [before[0] + 13, before[1] + 3], "vLLM had counted them", 60)
+
+
+def test_prompts_that_wait_give_their_blocks_to_one_that_may_run(vllm: Vllm, link: Link) -> None:
+    """Of vLLM's 99 blocks, each is likely to need 32."""
+    jobs, before = [], vllm.metrics().sum("vllm:num_preemptions_total")
+    for token in range(4):
+        jobs.append(link.prefill([token] * 1000, chunk=750))
+        assert link.next(jobs[-1])["Computed"]["tokens"] == 750
+    link.order(job=jobs[0], advance=1000)
+    assert "Staged" in link.next(jobs[0])
+    wait_until(lambda: vllm.metrics().sum("vllm:num_preemptions_total") > before, "one gave way", 60)
+
+
+@pytest.mark.parametrize(
+    ("tokens", "params"),
+    [([1], {"top_p": 2}), ([1], {"seed": 1 << 70}), ([10**6], {}), ([1] * 1024, {})],
+)
+def test_the_link_rejects_what_vllm_would(link: Link, tokens: list[int], params: Json) -> None:
+    assert "Rejected" in link.next(link.start(tokens, {}, max_tokens=1, **params))
+    assert len(link.answer(link.start([1], {}, max_tokens=1))) == 1
