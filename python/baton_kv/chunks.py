@@ -37,7 +37,9 @@ class Chunks:
             if (allowed := self._allowed.get(request)) is None:
                 return clip(request, computed, wanted)
             allowed = min(allowed, self._lent or allowed)
-            tokens = min(wanted, allowed + -(computed + allowed) % step)
+            # On a CPU, a first step of one token ends the engine of some recurrent models.
+            end = max(computed + allowed, 2)
+            tokens = min(wanted, end + -end % step - computed)
             # vLLM may forbid a chunk to end just before its prompt does.
             return allowed and (clip(request, computed, tokens) or clip(request, computed, wanted))
 

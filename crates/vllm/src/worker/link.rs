@@ -116,18 +116,18 @@ pub enum Event {
 }
 
 impl Request {
-    /// The least that moves a page, since decode computes a prompt's last token. It fills no block, so
-    /// no cache has it.
-    pub(super) const SAMPLE: ([TokenId; 2], BlockHash) = ([TokenId(0); 2], BlockHash([0; 16]));
+    /// The shortest prompt that every engine takes, and its salt. A recurrent model's prefill stops one token
+    /// early, and vLLM for CPU dies if its first step has only one. It fills no block, so no cache has it.
+    pub(super) const SAMPLE: ([TokenId; 3], BlockHash) = ([TokenId(0); 3], BlockHash([0; 16]));
 
     /// A prompt that is computed all at once.
     pub(super) fn prompt(tokens: Vec<TokenId>, salt: BlockHash) -> Self {
         Self::Prefill { tokens, salt, holder: None, first_chunk: None, scores: None }
     }
 
-    /// A stream from a prompt of one token.
+    /// A stream from the shortest prompt.
     pub(super) fn stream(salt: BlockHash, max_tokens: u32, sampling: Sampling) -> Self {
-        let tokens = vec![TokenId(0)];
+        let tokens = Self::SAMPLE.0.into();
         Self::Decode { tokens, salt, max_tokens, sampling, logged: 0, handle: None, place: None }
     }
 
