@@ -33,8 +33,8 @@ Each was run on 150 seeds, and those in rejoining on the ones among them that lo
 | The table checks only an append's position | 11 |
 | A replica trusts any disk; counts itself; counts one that is rejoining; votes for any log | 1; at least 4; 2; 1 |
 | It trusts any proof. The table leaves no tombstone | A scripted world catches each |
-| It ignores lives, or keeps its old term | None. The replica's own simulation is for those |
-| A gateway adopts a stream unchecked. An append wins after the ending | None, nor in 600 more. We think that no seed has a hinted stream that has left the log, or an ending that comes apart from its last token |
+| It ignores lives, or keeps its old term | None. Each needs a leader that is paused, a vote that is forgotten, and a rejoining within the 40 ms before that leader steps down. A scripted world catches each |
+| A gateway adopts a stream unchecked. An append wins after the ending | None can. A hint travels with its own stream's tokens, so it always names one that goes on from the log, and the engines send an ending with its last token. A scripted world catches each: one with stale hints, and one with empty answers |
 
 ## What the seeds found
 

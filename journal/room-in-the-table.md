@@ -30,6 +30,21 @@ A retry of an answer that is there needs no room.
 - **Tombstones are too small to charge.** At 43,000 requests a second, an hour of them is 155 million. Uncharged, a flood's tombstones would make every tenant seem within its share of a full table.
   So each has 4 bytes that name its payer.
 
+## The second rules
+
+Under the first, one tenant's cancels could take all the room for cancels, its oldest log could keep the table too full for anyone, and that log could outgrow a tiny disk.
+Each fix changes what an entry does, so entries now name rules 2. Those that name rules 1 apply as before: their digest is unchanged, and the sample disk opens.
+
+| Problem | Rule | Not taken |
+|---|---|---|
+| Cancels | Of the last sixteenth of their room, a tenant may have a 64th of what is left. By arithmetic it then takes about 500 tenants to fill the default, where 14 did | Equal shares. Tenants that come one after another get 1/2, 1/4, 1/6 and 1/8, which is all of it |
+| The oldest log | Tenants that each have at most a quarter of the room may have a quarter between them, however full the table is | Storing how far each log has overdrawn. A replica that went back a release and came again would have lost that, and would refuse differently |
+| Tiny disks | Each entry names the disks' room. The oldest log stops at 3/8 of a disk, which leaves two snapshots and a log their space | Refusing small disks at the start. The longest answer would need 3 GB |
+
+An answer that such a disk cannot hold now pauses until its client leaves or the disks grow. Before, every replica died.
+
+A leader that had applied no entry since its start took its own rules for the table's, and so could have raised them while an old replica was down. It now begins from the first.
+
 ## What things weigh
 
 By `cargo run --release -p baton-ids --example table_speed`, as resident memory over two million of each.

@@ -466,3 +466,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Rules that no grammar held](rules-that-no-grammar-held.md)
 - [A heartbeat on a half-open link](a-heartbeat-on-a-half-open-link.md)
 - [A flood on two cores refuses bystanders](a-flood-on-two-cores-refuses-bystanders.md)
+- [A backlog filled a small disk](a-backlog-filled-a-small-disk.md)
+- [A refused body that was sent again took its ID](a-refused-body-that-was-sent-again.md)
+- [A killed `baton up` left a directory in /dev/shm](a-killed-up-left-a-directory.md)
+- [A reader that is a minute behind its socket](a-reader-behind-its-socket.md)

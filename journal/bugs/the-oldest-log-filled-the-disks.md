@@ -10,6 +10,6 @@
 
 **A wrong guess.** That alone paused every stream for good when `--memory` was lowered under running ones, as the same check then showed: none could grow, so none ended. The oldest now waits only while some log has ended.
 
-**What is left.** The oldest log's tenant can still keep the table over 13/16, so that others get `busy`. One log that is itself over a quarter of the room can still pass what the disk holds. That takes a disk of under 16 MiB for 262,144 tokens, or more with log-probabilities.
+**What was left.** The oldest log's tenant could still keep the table over 13/16, and one log could pass what a tiny disk holds. [The second rules](../room-in-the-table.md#the-second-rules) mend both.
 
 **Test.** `logs_that_end_in_turn_do_not_fill_the_table_without_limit`, which failed before.

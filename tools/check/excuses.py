@@ -37,10 +37,12 @@ class Excuses:
         return not c.is_unlogged and any(a <= c.over - TABLE_WAIT and c.over <= b for a, b in self.table.silences[c.gateway])
 
     def has_no_log(self, c: SimpleNamespace) -> bool:
-        """Is it a retry of an answer that was unlogged, whose table an operator has discarded, or whose ID another body took after its minute?"""
+        """Is it a retry of an answer that was unlogged, whose table an operator has discarded, or whose ID another body took after its minute?
+        Or does it resume one that a cancel dropped over a minute ago?"""
         earlier = [o for o in self.judge.by_id[c.key] if o is not c and o.status == 200 and o.head <= c.over]
         is_taken = any(own.body == c.body != other.body and own.over + MEMORY < other.head for own in earlier for other in earlier)
-        return is_taken or any(grounds.UNLOGGED and o.is_unlogged or grounds.DISCARDED and self.table.was_discarded(o.sent, c.over) for o in earlier)
+        is_dropped = c.after and any(k.sent + MEMORY <= c.over for k in self.judge.cancels_by_id[c.key])
+        return is_taken or is_dropped or any(grounds.UNLOGGED and o.is_unlogged or grounds.DISCARDED and self.table.was_discarded(o.sent, c.over) for o in earlier)
 
     def may_run_on(self, c: SimpleNamespace, limit: float) -> bool:
         """May its first token be later than P5's limit?"""

@@ -664,7 +664,7 @@ async def long_reused_ids(w: World, f: Fleet, nemesis: Nemesis) -> None:
     async def use_twice(request: Request, lost: Node) -> None:
         await w.cancel(request, lost)
         await w.cancel(request, asked)
-        await asyncio.sleep(58)
+        await asyncio.sleep(58 + standstill)
         await w.send(request, holder, quit_at=5)
         await asyncio.sleep(reused_at - w.history.now())
         await w.send(w.request(request.tenant, request.id, stream=True, tokens=500), holder)
@@ -674,12 +674,13 @@ async def long_reused_ids(w: World, f: Fleet, nemesis: Nemesis) -> None:
     leader = await f.leader()
     lagging, *others = w.random.sample([node for node in f.replicas if node is not leader], len(f.replicas) - 1)
     held, company, remembered = await hold(w, holder, 30), await hold(w, frozen, 8), await remember(w, asked)
-    reused_at = w.history.now() + 69
-    faults = asyncio.gather(f.freeze(frozen, 71), f.cut([cut], f.replicas, 71), f.cut([lagging], [leader, *others], 71))
+    standstill = 30  # No ID's minute counts the time in which the table has no majority.
+    reused_at, away = w.history.now() + 69 + standstill, 71 + standstill
+    faults = asyncio.gather(f.freeze(frozen, away), f.cut([cut], f.replicas, away), f.cut([lagging], [leader, *others], away))
     await asyncio.sleep(0.3)
     uses = asyncio.gather(*(use_twice(c.request, w.random.choice([frozen, cut])) for c in held))
     await asyncio.sleep(10)
-    await asyncio.gather(*(f.freeze(node, 30) for node in others))
+    await asyncio.gather(*(f.freeze(node, standstill) for node in others))
     await asyncio.sleep(reused_at - w.history.now())
     await asyncio.gather(faults, uses, *(w.send(request, holder) for request in remembered))
     for c in company:

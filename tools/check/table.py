@@ -136,7 +136,7 @@ class Table:
                 end = f.end
         heard = max([end + MOMENT, *(b for a, b in self.silences[it.gateway] if a - MOMENT <= end <= b and grounds.END_UNREPORTED)])
         life = self.judge.life(it.gateway, it.sent)
-        return max(end, self.lease_end(life)) + MINUTE_MAX if life and life.end <= heard else max(end + MINUTE_MAX, heard)
+        return self.after(max(end, self.lease_end(life)), MINUTE_MAX) if life and life.end <= heard else max(self.after(end, MINUTE_MAX), heard)
 
     def may_be_barred(self, c: SimpleNamespace, others: list[SimpleNamespace]) -> bool:
         """A cancel's minute begins again when a request that it found ends. But an ID that has been served anew was free."""

@@ -6,10 +6,11 @@ use std::time::Duration;
 use baton_lab::record::Record;
 
 use crate::Scenario;
+use crate::excuses::may_be_freed;
 use crate::ledger::Logs;
-use crate::minutes::may_be_freed;
 use crate::samples::{Fork, Reading};
 use crate::setup::Engine;
+use crate::vllm::MAY_BE_EMPTY;
 use crate::world::World;
 
 impl Scenario {
@@ -39,6 +40,7 @@ impl Scenario {
                 _ => reading.splice_of_words(plan.answer()),
             };
             let is_whole = reading.tokens.len() == plan.max_tokens as usize
+                || (plan.max_tokens == MAY_BE_EMPTY && reading.tokens.is_empty())
                 || (self.setup.engine != Engine::Vllm && !plan.ignore_eos);
             let has_wrong_end = reading.is_finished && !is_whole;
             (splice.map(|position| format!("an answer was spliced at token {position}")))
@@ -59,6 +61,14 @@ fn find_second_answer(readings: &[Reading], records: &[&Record]) -> Option<Strin
         return Some(format!(
             "one ID had two answers from token {position}: {earlier:?}, {later:?}"
         ));
+    }
+    let is_outrun = |ended: &Reading| {
+        let further = readings.iter().filter_map(|it| it.tokens.get(ended.tokens.len()));
+        let mut times = further.flat_map(|it| ended.bills.first().map(|bill| (bill.0, it.at)));
+        ended.is_finished && times.any(|(one, other)| is_one_answer(one.min(other), one.max(other)))
+    };
+    if readings.iter().any(is_outrun) {
+        return Some("one ID had two answers, one of which ended where the other went on".into());
     }
     let mut bills = Vec::from_iter(readings.iter().flat_map(|it| &it.bills));
     bills.sort_by_key(|(at, _)| *at);

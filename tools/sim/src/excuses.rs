@@ -120,6 +120,7 @@ impl<'a> Excuses<'a> {
 
     /// Whether the connection may get `expired`. `rivals` have its ID and another body.
     /// - promises.md: "An answer is kept for 60 s after its last connection ends"
+    /// - api.md: "A cancel drops the answer, and frees the ID after its own 60 s"
     pub(crate) fn may_have_expired(
         &self,
         record: &Record,
@@ -131,6 +132,8 @@ impl<'a> Excuses<'a> {
         let read_at = earlier.map(|it| it.last_token).filter(|&at| at <= connection.sent);
         // The gateway has ended an answer a moment before its client has.
         let idle_since = read_at.max().unwrap_or(first.sent).saturating_sub(CANCEL_LIMIT);
+        let is_dropped = connection.resumed_at > 0
+            && may_be_freed(&[rivals, &[record]].concat(), record.due..connection.ended);
         let mut rivals = rivals.iter().flat_map(|it| &it.connections);
         let may_be_taken = rivals.any(|it| {
             it.sent <= connection.ended
@@ -140,7 +143,7 @@ impl<'a> Excuses<'a> {
         let kept_for = if may_go_early { MEMORY } else { table.keep_answers.max(MEMORY) };
         connection.tokens == 0
             && self.made_up(record, connection).is_none()
-            && (self.is_unlogged(record) || idle_since + kept_for <= connection.ended)
+            && (self.is_unlogged(record) || is_dropped || idle_since + kept_for <= connection.ended)
     }
 
     /// Whether a stream that has begun may end with `unavailable`.
@@ -245,6 +248,12 @@ impl<'a> Excuses<'a> {
             _ => !fault.victim().is_some_and(is_a_bystander),
         }
     }
+}
+
+/// Whether a cancel's minute may have ended in that time. `records` are all that have its ID.
+pub(crate) fn may_be_freed(records: &[&Record], time: Range<Duration>) -> bool {
+    let mut cancels = records.iter().filter_map(|it| it.cancel);
+    cancels.any(|it| it.sent + MEMORY <= time.end && time.start + MEMORY <= time.end + CANCEL_LIMIT)
 }
 
 #[cfg(test)]

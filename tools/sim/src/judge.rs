@@ -14,11 +14,11 @@ use baton_protocol::Role;
 use baton_transport::FenceKind;
 
 use crate::clients::{Clients, Script};
-use crate::excuses::{Excuses, MEMORY};
+use crate::excuses::{Excuses, MEMORY, may_be_freed};
 use crate::faults::{Fault, Harm};
 use crate::history::History;
 use crate::ids::ProcessId;
-use crate::minutes::{is_known, may_be_freed};
+use crate::minutes::is_known;
 use crate::reach::{RECOVERY, RENEWAL};
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
@@ -137,7 +137,7 @@ impl Scenario {
             if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
                 problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
             }
-            let mut whole = without_clashes(record, &rivals);
+            let mut whole = self.without_clashes(record, &rivals);
             if bound.connections.len() < whole.connections.len() {
                 whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);
                 cancels.add(&bound);
@@ -154,6 +154,25 @@ impl Scenario {
             }
         }
         checker
+    }
+
+    /// The checker knows of no other body, so it takes a conflict for a refused retry, as it does any
+    /// `expired`. Nor does it know that an ID may have a new answer after a cancel's minute.
+    fn without_clashes(&self, record: &Record, rivals: &[&Record]) -> Record {
+        let (with_its_id, mut whole) = ([rivals, &[record]].concat(), record.clone());
+        for connection in &mut whole.connections {
+            let may_clash =
+                !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict);
+            if may_clash || connection.outcome == Outcome::Error(ErrorCode::Expired) {
+                connection.outcome = Outcome::Error(ErrorCode::Other);
+            }
+            let is_another_reading =
+                self.read_at(connection) > record.due && record.conduct.duplicate_after.is_some();
+            if is_another_reading && may_be_freed(&with_its_id, record.due..connection.ended) {
+                connection.flaw = None;
+            }
+        }
+        whole
     }
 
     /// `rivals` are the records with the same ID and another body.
@@ -372,26 +391,6 @@ fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
     let pauses =
         first_token.map(|first| [gap.began.max(first)..gap.began + gap.length, last_token..ended]);
     pauses.into_iter().flatten()
-}
-
-/// The checker knows of no other body, so it takes a conflict for a refused retry, as it does any
-/// `expired`. Nor does it know that
-/// an ID may have a new answer after a cancel's minute.
-fn without_clashes(record: &Record, rivals: &[&Record]) -> Record {
-    let (with_its_id, mut whole) = ([rivals, &[record]].concat(), record.clone());
-    for connection in &mut whole.connections {
-        let may_clash =
-            !rivals.is_empty() && connection.outcome == Outcome::Error(ErrorCode::Conflict);
-        if may_clash || connection.outcome == Outcome::Error(ErrorCode::Expired) {
-            connection.outcome = Outcome::Error(ErrorCode::Other);
-        }
-        let is_another_reading =
-            connection.sent > record.due && record.conduct.duplicate_after.is_some();
-        if is_another_reading && may_be_freed(&with_its_id, record.due..connection.ended) {
-            connection.flaw = None;
-        }
-    }
-    whole
 }
 
 impl World {

@@ -1,6 +1,5 @@
 //! For how long a request, or a cancel, may keep its ID from a later use.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use baton_lab::check::CANCEL_LIMIT;
@@ -83,10 +82,4 @@ pub(crate) fn is_known(connection: &Connection, at: Duration) -> bool {
     // The gateway has ended an answer a moment before its client has.
     let until = connection.last_token + MEMORY - CANCEL_LIMIT;
     connection.first_token.is_some_and(|from| from < at && at < until)
-}
-
-/// Whether a cancel's minute may have ended in that time. `records` are all that have its ID.
-pub(crate) fn may_be_freed(records: &[&Record], time: Range<Duration>) -> bool {
-    let mut cancels = records.iter().filter_map(|it| it.cancel);
-    cancels.any(|it| it.sent + MEMORY <= time.end && time.start + MEMORY <= time.end + CANCEL_LIMIT)
 }

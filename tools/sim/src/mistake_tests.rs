@@ -7,11 +7,13 @@ use std::time::Duration;
 use baton_gateway::Mistake as InGateway;
 use baton_ids::RuleMistake;
 use baton_ids::replica::Mistake as InReplica;
+use baton_protocol::Role;
 use rayon::prelude::*;
 
-use crate::cancel_tests::SECOND;
+use crate::cancel_tests::{FIRST, SECOND};
 use crate::faults::{DiskLoss, Fault, Harm};
 use crate::setup::{Engine, Mistake};
+use crate::vllm::MAY_BE_EMPTY;
 use crate::{DISK_SEEDS, SAMPLING_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM};
 
 const UNSAFE_TOKEN: &str = "was not on a majority of the disks";
@@ -101,6 +103,82 @@ fn with_no_tombstone_a_late_retry_gets_a_second_text_and_the_judge_finds_that() 
     let mut scenario = Scenario::roomy(3, 2).asking(500..501, None).duplicated_after(70_000);
     scenario.setup.table.keep_answers = Duration::from_mins(1);
     scenario.must_catch(Mistake::Table(RuleMistake::NoTombstone), "two answers");
+}
+
+/// Each ID has duplicates, of which one may end at once while the other makes a token.
+#[test]
+fn an_append_after_the_ending_gives_two_answers_and_the_judge_finds_that() {
+    let mut scenario =
+        Scenario::roomy(3, 2).streaming(SECOND, 500..520, 1, Some(500)).duplicated_after(0);
+    (scenario.setup.engine, scenario.setup.conditions.latency) =
+        (Engine::Vllm, Duration::from_millis(5));
+    scenario.scripts.iter_mut().for_each(|it| it.plan.max_tokens = MAY_BE_EMPTY);
+    scenario.must_catch(Mistake::Table(RuleMistake::AppendAfterTheEnding), "two answers");
+}
+
+/// The stream's gateway dies, and the next cannot reach its decode, so it makes another. Once that one
+/// has died too, the first stream is still there, and has gone another way.
+#[test]
+fn a_stream_that_is_adopted_unchecked_splices_an_answer_and_the_judge_finds_that() {
+    let mut calm = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 10, None);
+    (calm.setup.engine, calm.setup.decode) = (Engine::Vllm, 2);
+    let story = |decode| {
+        calm.clone()
+            .with(1000..3000, Harm::Kill(SECOND))
+            .with(990..9000, Harm::Reject { one: [FIRST].into(), other: [decode].into() })
+            .with(4000..9000, Harm::Kill(FIRST))
+    };
+    let (mistake, words) = (Mistake::Gateway(InGateway::AdoptUnchecked), "an answer was spliced");
+    let mut stories = calm.setup.with_role(Role::Decode).map(story);
+    let scenario = stories.find(|it| it.catches(mistake, words)).expect("no story caught it");
+    assert!(!scenario.catches(Mistake::Table(RuleMistake::KeepFirstHint), ""));
+    scenario.must_pass();
+}
+
+/// From then on the leader is paused, and it and a follower are cut off while the other three vote. The fourth
+/// then gets an old disk, and rejoins beside the first two. The leader wakes once early, to mend its link.
+fn with_a_forgotten_vote(from_ms: u64) -> Scenario {
+    let mut calm = Scenario::roomy(5, 2).streaming(SECOND, 500..501, 3, None);
+    calm.setup.conditions.latency = Duration::from_millis(1);
+    let [leader, follower, candidate, forgetful, last] = [0, 1, 2, 3, 4].map(|it| calm.replica(it));
+    let (away, old) = ([leader, follower], DiskLoss::Old { copied_at: Duration::from_millis(900) });
+    calm.with(from_ms..1410, Harm::Freeze(leader))
+        .with(1414..1520, Harm::Freeze(leader))
+        .with(from_ms..3000, Harm::Reject { one: away.into(), other: [candidate, last].into() })
+        .with(from_ms - 25..1300, Harm::Reject { one: away.into(), other: [forgetful].into() })
+        .with(1290..3000, Harm::Reject { one: [candidate].into(), other: [forgetful].into() })
+        .with(1300..1310, Harm::LoseDisk(forgetful, old))
+        .with(1500..3000, Harm::Reject { one: [last].into(), other: [forgetful].into() })
+}
+
+/// Some story must have a problem with those words, and none without the mistake.
+#[track_caller]
+fn assert_some_story_catches(stories: Vec<Scenario>, mistake: InReplica, words: &str) {
+    let found = stories.par_iter().find_first(|it| it.catches(Mistake::Replica(mistake), words));
+    found.expect("no story caught it").must_pass();
+}
+
+#[test]
+fn a_replica_that_keeps_its_old_term_helps_a_deposed_leader_and_the_judge_finds_that() {
+    let stories = (1000..1040).step_by(5).map(with_a_forgotten_vote).collect();
+    assert_some_story_catches(stories, InReplica::KeepOldTerm, UNSAFE_TOKEN);
+}
+
+/// The last vote is held up, from some moment of the election until the old leader has committed again.
+#[test]
+fn a_vote_of_an_earlier_life_elects_one_that_is_behind_and_the_judge_finds_that() {
+    let story = |from_ms, at_ms| {
+        let story = with_a_forgotten_vote(from_ms);
+        let [candidate, forgetful, last] = [2, 3, 4].map(|it| story.replica(it));
+        let (from, to) = ([candidate].into(), [last].into());
+        story
+            .with(at_ms..1700, Harm::Partition { from, to, both_ways: false })
+            .with(at_ms..1300, Harm::Reject { one: [forgetful].into(), other: [last].into() })
+            .with(at_ms + 6..1900, Harm::Freeze(candidate))
+    };
+    let stories = (1000..1040).step_by(10);
+    let stories = stories.flat_map(|from| (from + 50..from + 110).map(move |at| story(from, at)));
+    assert_some_story_catches(stories.collect(), InReplica::NoLives, LOST_COMMIT);
 }
 
 /// Some seed must have a problem with those words, and none without the mistake. To save time, only

@@ -53,8 +53,19 @@ impl<'a> Reach<'a> {
         let silences = group.lost_majorities(false).into_iter().chain(group.failovers());
         let silences = Spans::from_iter(silences.map(|it| group.prolonged(it)));
         let hindrances = |gateway| {
+            let is_parted = |replica, time: Range<Duration>| {
+                let mut faults = history.faults.iter();
+                faults.any(|it| it.parts(replica, gateway) && it.is_felt(&time, Duration::ZERO))
+            };
+            let takes_its_last_replica = |fault: &Fault| {
+                let is_lost =
+                    |&it: &_| fault.victim() == Some(it) || is_parted(it, fault.during.clone());
+                fault.victim().is_some_and(|it| group.replicas.contains(&it))
+                    && group.replicas.iter().all(is_lost)
+            };
             let hinders = |fault: &&Fault| {
                 fault.victim() == Some(gateway) && !fault.ends_its_victim_cleanly()
+                    || takes_its_last_replica(fault)
                     || group.past.leaders_in(fault.felt()).any(|it| fault.parts(it, gateway))
             };
             silences.iter().chain(history.faults.iter().filter(hinders).map(Fault::felt)).collect()

@@ -25,6 +25,9 @@ pub const HANGS_PREFILL: TokenId = TokenId(4);
 pub const HANGS_DECODE: TokenId = TokenId(5);
 const LATER_TOKENS: usize = 20;
 
+/// Half of the answers that have this limit are only an ending, which then comes with no token.
+pub(crate) const MAY_BE_EMPTY: u32 = 77_777;
+
 #[derive(Default)]
 pub struct Vllm {
     pub weights: u64,
@@ -180,6 +183,10 @@ impl Vllm {
                     worker.handle(now, job, Event::Staged { cached_tokens, handle: "{}".into() });
                     return false;
                 };
+                if *left == MAY_BE_EMPTY && random.is_multiple_of(2) {
+                    worker.handle(now, job, Event::Tokens(Vec::new(), Some(Finish::Stop)));
+                    return false;
+                }
                 (*left, *random) = (*left - 1, mix(random.wrapping_add(1)));
                 let token = context.draw(*random as u32);
                 *context = context.followed_by(token);

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use baton_ids::shell::operator;
 use baton_protocol::Role;
 use baton_protocol::table::{LeaseStatus, Order, Shard};
 use baton_runtime::Secret;
-use tempfile::TempDir;
+use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -34,8 +35,9 @@ pub(super) struct OwnTable {
     directory: PathBuf,
     shards: u16,
     is_founded: bool,
-    /// The replicas' `--run-dir`. They all end with this process, so the next run needs nothing of it.
-    run_directory: Option<TempDir>,
+    /// Each replica's `--run-dir`, as a file with no name, which goes however this process ends. The
+    /// replicas end with it, so the next run needs none.
+    proofs: Vec<(OwnedFd, PathBuf)>,
 }
 
 impl OwnTable {
@@ -54,16 +56,15 @@ impl OwnTable {
                 how_to_discard(&directory)
             );
         }
-        let run_directory = TempDir::with_prefix_in("baton-up-", "/dev/shm").ok();
-        Ok(Self { directory, shards, is_founded: founded.is_some(), run_directory })
+        let proofs = (0..shards * REPLICAS).map(|_| nameless_file());
+        let proofs = proofs.collect::<Result<_>>().context("cannot make a file in memory")?;
+        Ok(Self { directory, shards, is_founded: founded.is_some(), proofs })
     }
 
     pub fn replica_flags(&self, command: &mut Command, ordinal: u16) {
         command.arg(format!("--ordinal={ordinal}"));
         command.arg("--data-dir").arg(self.directory.join(ordinal.to_string()));
-        if let Some(directory) = &self.run_directory {
-            command.arg("--run-dir").arg(directory.path());
-        }
+        command.arg("--run-dir").arg(&self.proofs[usize::from(ordinal)].1);
     }
 
     /// Founds the table in the first run. In any run, it ends the leases of earlier runs' gateways,
@@ -134,6 +135,13 @@ impl OwnTable {
         }
         Ok(())
     }
+}
+
+/// With the path by which other processes can open it.
+fn nameless_file() -> Result<(OwnedFd, PathBuf)> {
+    let file = memfd_create("baton-ids", MemfdFlags::CLOEXEC)?;
+    let path = fs::canonicalize("/proc/self/fd")?.join(file.as_raw_fd().to_string());
+    Ok((file, path))
 }
 
 fn how_to_discard(directory: &Path) -> String {

@@ -20,3 +20,17 @@ fn a_client_is_told_when_its_gateway_loses_power() {
     wait_until("its end", || pending.has_ended() || lost_at.elapsed() > Duration::from_secs(5));
     assert!(pending.has_ended(), "a client still waits");
 }
+
+/// The whole answer fits in the sockets' buffers, so the gateway has long been done with it.
+#[test]
+#[should_panic(expected = "its connection had only just ended")]
+fn a_reader_that_is_a_minute_behind_its_socket_can_resume() {
+    let fleet = start("--decode 1 --keep-answers 1m");
+    let chat = Chat::new(1, 50);
+    let mut reply = gateway(&fleet, 0).open(&chat);
+    let beginning = reply.read_events(1);
+    std::thread::sleep(Duration::from_secs(64));
+    drop(reply);
+    let rest = gateway(&fleet, 0).ask(&chat.resuming(&beginning));
+    assert_eq!(rest.ending, "length", "its connection had only just ended");
+}

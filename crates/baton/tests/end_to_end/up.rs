@@ -123,10 +123,16 @@ fn however_up_ends_it_leaves_no_process_even_a_frozen_one() {
         assert!(complaint(&mut baton("up --supervised --port 0")).contains("another `baton up`"));
 
         let (pids, frozen) = (pids(&fleet), fleet.node("decode-0").unwrap());
+        let flags =
+            fs::read_to_string(format!("/proc/{}/cmdline", fleet.node("ids-0").unwrap().pid))
+                .unwrap();
+        let proof = flags.split('\0').skip_while(|&it| it != "--run-dir").nth(1).unwrap();
+        assert_ne!(fs::metadata(proof).unwrap().len(), 0);
         signal(frozen.pid, Signal::STOP).unwrap();
         signal(frozen.nic_pid.unwrap(), Signal::STOP).unwrap();
         signal(up.id(), ending).unwrap();
         let status = wait_for("`up` to exit", || up.try_wait().unwrap());
+        assert!(!fs::exists(proof).unwrap());
         if ending == Signal::KILL {
             wait_until("the nodes to follow it", || !pids.iter().copied().any(is_running));
         } else {

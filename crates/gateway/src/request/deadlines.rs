@@ -12,13 +12,19 @@ pub(super) const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
 pub(super) struct Deadlines {
     /// When the request arrived, or its new clients were last refused.
     opened_at: Duration,
+    /// Until then it waited for the ID table, and was given up there.
+    unlogged_at: Duration,
     class: Class,
     prompt_tokens: usize,
 }
 
 impl Deadlines {
     pub(super) fn new(opened_at: Duration, class: Class, prompt_tokens: usize) -> Self {
-        Self { opened_at, class, prompt_tokens }
+        Self { opened_at, unlogged_at: Duration::ZERO, class, prompt_tokens }
+    }
+
+    pub(super) fn note_unlogged(&mut self, now: Duration) {
+        self.unlogged_at = now;
     }
 
     pub(super) fn restart(&mut self, now: Duration) {
@@ -29,15 +35,15 @@ impl Deadlines {
         now - self.opened_at
     }
 
-    /// When the first token of a sequence of that length is due. The wait for pages that it was owed
-    /// must not get it refused for want of time, so that does not count.
+    /// When the first token of a sequence of that length is due. A wait for pages that it was owed, or
+    /// for the table, must not get it refused for want of time, so that does not count.
     pub(super) fn first_token_due_at(
         &self,
         objective: TtftObjective,
         tokens: usize,
         owed_room_at: Option<Duration>,
     ) -> Duration {
-        let since = owed_room_at.unwrap_or_default().max(self.opened_at);
+        let since = owed_room_at.unwrap_or_default().max(self.opened_at).max(self.unlogged_at);
         (since + self.target(objective, tokens)).min(self.opened_at + self.target_max(objective))
     }
 

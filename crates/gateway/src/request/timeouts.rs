@@ -26,8 +26,10 @@ const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 /// A shorter batch prompt takes too little time to keep an interactive one out.
 const GIVES_WAY_FROM_TOKENS: usize = 32_768;
 
-/// A first token that was allowed to be late has this long for its commit.
+/// A first token that was allowed to be late has this long for its commit. If it was only just in time, it has
+/// what is left of the promise.
 const EXCUSED_COMMIT_MAX: Duration = Duration::from_secs(1);
+const TIMELY_COMMIT_MAX: Duration = Duration::from_millis(150);
 
 /// A turn waits for the worker that has its conversation for this part of the time that is allowed for
 /// those tokens. It asks seldom, since each try sends the names of all its pages.
@@ -162,10 +164,11 @@ impl Request {
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
             _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
         };
-        let is_excused = waits_for_table
-            && retries
-                .excused_token_at()
-                .is_some_and(|at| context.awake - at <= EXCUSED_COMMIT_MAX);
+        let fails_at = self.details.deadlines.fails_at(context.objective);
+        let is_committing = |at| {
+            context.awake - at <= if at > fails_at { EXCUSED_COMMIT_MAX } else { TIMELY_COMMIT_MAX }
+        };
+        let is_excused = waits_for_table && retries.excused_token_at().is_some_and(is_committing);
         let gives_way = self.is_refused_when_late(context);
         let may_run_on = (self.may_overrun(context) && is_progressing && !gives_way) || is_excused;
         let (now, limit) =

@@ -77,7 +77,8 @@ impl ShardClient {
                 self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
             }
             Question::Open(key) if now < wait.since + REQUEST_WAIT_MAX || self.is_in_reach(now) => {
-                if !std::mem::replace(&mut wait.has_looked_up, true)
+                // With no lease yet, it may have no links either, and hears of no later cancel.
+                if !std::mem::replace(&mut wait.has_looked_up, self.is_ready())
                     && !self.holds[&key].opening.is_new
                 {
                     self.slow_opens.push([(OF_A_SLOW_OPEN | id.0, key)].into_iter());
@@ -98,7 +99,8 @@ impl ShardClient {
     }
 
     /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
-    /// Unless its answer `is_news`, that cancel's minute may be over, so they are only refused.
+    /// Unless its answer `is_news`, that cancel's minute may be over, so they are only refused, and only
+    /// if the table has answered nothing since they began.
     pub(super) fn handle_looked_up(
         &mut self,
         now: Duration,
@@ -107,8 +109,12 @@ impl ShardClient {
     ) {
         let error = if is_news { Error::Cancelled } else { Error::TableSilent };
         for (number, _) in answers.iter().filter(|it| it.1 && it.0 >= OF_A_SLOW_OPEN) {
-            if let Some(wait) = self.waits.remove(WaitId(number - OF_A_SLOW_OPEN)) {
-                self.give_up(now, wait, error);
+            let id = WaitId(number - OF_A_SLOW_OPEN);
+            let Some(wait) = self.waits.remove(id) else { continue };
+            let has_answered = self.session.as_ref().is_some_and(|it| it.answered_at > wait.since);
+            match is_news || !has_answered || !self.is_ready() {
+                true => self.give_up(now, wait, error),
+                false => self.waits.insert(id, wait),
             }
         }
     }

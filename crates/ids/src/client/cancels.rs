@@ -151,7 +151,8 @@ impl ShardClient {
         TableTime::between(date, self.date(now))
     }
 
+    /// Before its first renewal, a gateway cannot tell news from what a replica that lags remembers.
     pub(super) fn is_news(&self, now: Duration, date: Option<TableTime>) -> bool {
-        self.age_of(now, date) <= HINT_LIFETIME
+        self.date(now).is_some() && self.age_of(now, date) <= HINT_LIFETIME
     }
 }

@@ -22,6 +22,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 /// leaves time for a refusal to reach its client within 150 ms.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_millis(75);
 
+/// That silence is counted by ticks, which are this far apart meanwhile. A tick that comes late counts for little
+/// more: the heartbeat or its answer may be waiting for the same thread. Each is a round of the shell's
+/// run queue, and a heartbeat needs three.
+const LISTENING_TICK: Duration = Duration::from_millis(10);
+const LISTENING_TICK_MAX: Duration = Duration::from_millis(15);
+
 /// Longer than an election on slow disks. Replicas that have no leader by then do not reach each other.
 const LEADERLESS_MAX: Duration = Duration::from_millis(1500);
 
@@ -41,6 +47,9 @@ pub(super) struct Links {
     dials: u64,
     /// When a replica last said that there is a leader.
     led_at: Option<Duration>,
+    ticked_at: Duration,
+    /// For how long the gateway had been listening by then.
+    listened: Duration,
     actions: Vec<Action>,
 }
 
@@ -51,6 +60,8 @@ struct Link {
     heard_at: Duration,
     /// When the heartbeat that is still unanswered was sent.
     asked_at: Option<Duration>,
+    /// With no answer to that, it is out of reach once the gateway has listened for so long in all.
+    lost_after: Duration,
     /// That one has been sent again. If the far end has gone, only a write finds that out.
     is_repeated: bool,
     is_doubted: bool,
@@ -63,8 +74,12 @@ impl Link {
         self.asked_at.is_none_or(|at| now <= at + DOUBTED_AFTER)
     }
 
-    fn is_in_reach(&self, now: Duration) -> bool {
-        self.asked_at.is_none_or(|at| now < at + OUT_OF_REACH_AFTER)
+    fn is_in_reach(&self, listened: Duration) -> bool {
+        self.asked_at.is_none() || listened < self.lost_after
+    }
+
+    fn begin_wait(&mut self, now: Duration, listened: Duration) {
+        (self.asked_at, self.lost_after) = (Some(now), listened + OUT_OF_REACH_AFTER);
     }
 
     /// When its next heartbeat is due, while a command has waited since then. None if one is on its way.
@@ -83,8 +98,20 @@ pub(super) struct Route {
 
 impl Links {
     pub(super) fn new(lease: LeaseId, replicas: usize) -> Self {
-        let links = vec![None; replicas];
-        Self { lease, broken: links.clone(), links, dials: 0, led_at: None, actions: Vec::new() }
+        Self {
+            lease,
+            links: vec![None; replicas],
+            broken: vec![None; replicas],
+            dials: 0,
+            led_at: None,
+            ticked_at: Duration::ZERO,
+            listened: Duration::ZERO,
+            actions: Vec::new(),
+        }
+    }
+
+    fn listened_by(&self, now: Duration) -> Duration {
+        self.listened + now.saturating_sub(self.ticked_at).min(LISTENING_TICK_MAX)
     }
 
     pub(super) fn handle_up(&mut self, now: Duration, ordinal: usize) {
@@ -94,6 +121,7 @@ impl Links {
             standing: None,
             heard_at: now,
             asked_at: Some(now),
+            lost_after: self.listened_by(now) + OUT_OF_REACH_AFTER,
             is_repeated: false,
             is_doubted: false,
             is_near: false,
@@ -102,8 +130,11 @@ impl Links {
     }
 
     pub(super) fn handle_down(&mut self, now: Duration, ordinal: usize) {
-        if let Some(link) = self.links[ordinal].take().filter(|it| it.standing.is_some()) {
-            self.broken[ordinal] = Some(Link { asked_at: link.asked_at.or(Some(now)), ..link });
+        if let Some(mut link) = self.links[ordinal].take().filter(|it| it.standing.is_some()) {
+            if link.asked_at.is_none() {
+                link.begin_wait(now, self.listened_by(now));
+            }
+            self.broken[ordinal] = Some(link);
         }
     }
 
@@ -125,6 +156,7 @@ impl Links {
     /// Sends heartbeats, and gives up the links that do not answer them. Its oldest command with no outcome
     /// has been `waiting_since`.
     pub(super) fn tick(&mut self, now: Duration, waiting_since: Option<Duration>) {
+        (self.listened, self.ticked_at) = (self.listened_by(now), now);
         for (ordinal, slot) in self.links.iter_mut().enumerate() {
             let Some(link) = slot else { continue };
             let probe_at = waiting_since.and_then(|it| link.probe_at(it));
@@ -141,7 +173,8 @@ impl Links {
                 None if now >= link.heard_at + HEARTBEAT_INTERVAL
                     || probe_at.is_some_and(|at| now >= at) =>
                 {
-                    (link.asked_at, link.is_repeated) = (Some(now), false);
+                    link.begin_wait(now, self.listened);
+                    link.is_repeated = false;
                     self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
                 }
                 _ => {}
@@ -149,10 +182,12 @@ impl Links {
         }
     }
 
-    /// When a replica that has yet to answer its heartbeat next goes out of reach.
-    pub(super) fn next_loss_after(&self, time: Duration) -> Option<Duration> {
-        let asked = self.links.iter().chain(&self.broken).flatten().filter_map(|it| it.asked_at);
-        asked.map(|at| at + OUT_OF_REACH_AFTER).filter(|&at| at > time).min()
+    /// When to tick, while a replica that is in reach has yet to answer its heartbeat.
+    pub(super) fn listen_at(&self) -> Option<Duration> {
+        let links = self.links.iter().chain(&self.broken).flatten();
+        let awaited = links.filter(|it| it.asked_at.is_some() && it.is_in_reach(self.listened));
+        let left = awaited.map(|it| it.lost_after - self.listened).min()?;
+        Some(self.ticked_at + left.min(LISTENING_TICK))
     }
 
     pub(super) fn probe_at(&self, waiting_since: Duration) -> Option<Duration> {
@@ -168,8 +203,9 @@ impl Links {
 
     /// Begins every wait for an answer again, since this process has not been listening.
     pub(super) fn excuse_silence(&mut self, now: Duration) {
-        for link in self.links.iter_mut().flatten() {
-            link.asked_at = link.asked_at.map(|_| now);
+        let listened = self.listened_by(now);
+        for link in self.links.iter_mut().flatten().filter(|it| it.asked_at.is_some()) {
+            link.begin_wait(now, listened);
         }
         self.led_at = self.led_at.map(|_| now);
     }
@@ -192,7 +228,7 @@ impl Links {
         let reached = || {
             let links = self.links.iter().chain(&self.broken).flatten();
             links
-                .filter(|it| it.is_in_reach(now))
+                .filter(|it| it.is_in_reach(self.listened_by(now)))
                 .filter_map(|it| it.standing)
                 .filter(|it| it.table == table)
         };

@@ -49,9 +49,6 @@ const STALLED_AFTER: Duration = Duration::from_millis(100);
 /// Ten syncs of the slowest disk that is waited for. A request with no ID can still be served in time.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 
-/// No request waits this long for its open.
-const OPEN_REFUSED_BY: Duration = Duration::from_secs(5);
-
 /// With this many commands waiting, none is added that can be refused.
 const PENDING_MAX: usize = 8 * WINDOW;
 
@@ -230,12 +227,14 @@ impl<T> Session<T> {
         self.route.filter(|_| has_room).map(|_| self.sent_at + self.interval)
     }
 
-    /// Returns the next batch to send, if one is due. `time` is the latest that the table's may be.
+    /// Returns the next batch to send, if one is due. `time` is the latest that the table's may be, and
+    /// `is_awaited` says whether anyone still waits for a command's outcome.
     pub(super) fn poll_batch(
         &mut self,
         now: Duration,
         lease: LeaseId,
         time: Option<Duration>,
+        is_awaited: impl Fn(&T) -> bool,
     ) -> Option<Batch> {
         // Batches of one instant leave in one write.
         if now < self.send_at()? && now != self.sent_at {
@@ -246,7 +245,7 @@ impl<T> Session<T> {
         }
         let places = self.sent..self.sent + self.unsent().min(BATCH_COMMANDS_MAX);
         (self.sent, self.sent_at, self.is_hurried) = (places.end, now, false);
-        Some(self.batch(now, lease, time, places))
+        Some(self.batch(now, lease, time, places, is_awaited))
     }
 
     /// Returns what it has sent, once in each wait, if a cancel is waiting. The leader drops copies.
@@ -255,11 +254,12 @@ impl<T> Session<T> {
         now: Duration,
         lease: LeaseId,
         time: Option<Duration>,
+        is_awaited: impl Fn(&T) -> bool,
     ) -> Option<Batch> {
         self.copy_due_at().filter(|&at| at <= now)?;
         self.copy_at = None;
         let is_small = self.sent < BATCH_COMMANDS_MAX && !self.is_congested(now);
-        is_small.then(|| self.batch(now, lease, time, 0..self.sent))
+        is_small.then(|| self.batch(now, lease, time, 0..self.sent, is_awaited))
     }
 
     fn copy_due_at(&self) -> Option<Duration> {
@@ -272,12 +272,21 @@ impl<T> Session<T> {
         lease: LeaseId,
         sent_at: Option<Duration>,
         places: Range<usize>,
+        is_awaited: impl Fn(&T) -> bool,
     ) -> Batch {
         let first = self.first + places.start as u64;
-        let commands = self.pending.range(places);
-        let commands = Vec::from_iter(
-            commands.map(|(command, _, at)| as_sent_after(command, now.saturating_sub(*at))),
-        );
+        let as_of_now = |(command, purpose, at): &(Command, T, Duration)| {
+            let mut command = command.clone();
+            table::age(&mut command, now.saturating_sub(*at));
+            // Its request has ended, so it must not take the ID from an answer of another body.
+            if let Command::Open(open) = &mut command
+                && !is_awaited(purpose)
+            {
+                open.body = None;
+            }
+            command
+        };
+        let commands = self.pending.range(places).map(as_of_now).collect();
         Batch { lease, acknowledged: self.first, first, commands, sent_at }
     }
 
@@ -340,16 +349,4 @@ impl<T> Session<T> {
         let answered = self.pending.drain(..count).zip(outcomes);
         answered.map(|((command, purpose, _), outcome)| (command, purpose, outcome)).collect()
     }
-}
-
-fn as_sent_after(command: &Command, waited: Duration) -> Command {
-    let mut command = command.clone();
-    table::age(&mut command, waited);
-    // Its request has been refused, so it must not take the ID from an answer of another body.
-    if let Command::Open(open) = &mut command
-        && waited >= OPEN_REFUSED_BY
-    {
-        open.body = None;
-    }
-    command
 }

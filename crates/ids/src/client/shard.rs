@@ -18,7 +18,7 @@ use super::hold::Hold;
 use super::lease::{Lease, Stage};
 use super::links::Links;
 use super::lookups::UnsentLookups;
-use super::output::{Event, LeaseLoss};
+use super::output::{Error, Event, LeaseLoss};
 use super::pauses::Pauses;
 use super::runs::{Runs, Sent};
 use super::session::Session;
@@ -132,10 +132,11 @@ impl ShardClient {
             Reply::LeaseEnded(table) if own.is_none_or(|it| it == table) => {
                 self.lose_lease(LeaseLoss::Ended);
             }
-            // Before its first lease it could not tell the age of that, and serves nothing.
             Reply::Cancelled(id, at) if self.lease.stop_at().is_some() => {
                 self.hear_of_cancel(now, id, self.age_of(now, at));
             }
+            // Before its first lease it cannot tell the age of that, so it only refuses the request.
+            Reply::Cancelled(id, _) => self.revoke(now, id.key, Error::TableSilent),
             Reply::Revoked { table, key, commands } if Some(table) == own => {
                 self.hear_of_revocation(now, key, commands);
             }
@@ -211,7 +212,7 @@ impl ShardClient {
             session.and_then(|it| it.wake_at(self.runs.has_unsent())),
             session.and_then(Session::stalls_at).filter(|&at| at > self.ticked_at),
             session.and_then(|it| self.links.probe_at(it.waiting_since()?)),
-            self.links.next_loss_after(self.ticked_at),
+            self.links.listen_at(),
         ];
         let sending = sending.into_iter().flatten().filter(|_| !self.lease.is_over());
         sending.chain(self.waits.wake_at()).fold(self.ticked_at + TICK, Duration::min)
@@ -267,11 +268,12 @@ impl ShardClient {
         // Each refusal makes a lookup. While the table is behind, they wait to leave with a batch.
         let mut may_look_up = !session.is_congested(now);
         let sent_at = self.clock.latest(now);
-        while let Some(batch) = session.poll_batch(now, self.id, sent_at) {
+        let is_awaited = |it: &_| matches!(it, &Purpose::Wait(id) if self.waits.goes_on(now, id));
+        while let Some(batch) = session.poll_batch(now, self.id, sent_at, is_awaited) {
             may_look_up = true;
             self.links.send(route.ordinal, Call::Propose(table, Proposal::Batch(batch)));
         }
-        if let Some(batch) = session.poll_copy(now, self.id, sent_at)
+        if let Some(batch) = session.poll_copy(now, self.id, sent_at, is_awaited)
             && let Some(other) = self.links.best_besides(now, route)
         {
             self.links.send(other.ordinal, Call::Propose(table, Proposal::Batch(batch)));

@@ -56,7 +56,7 @@ pub(super) struct Wait {
     pub(super) ask_at: Option<Duration>,
     /// When a cancel is to be passed on, or an open is to see whether the table is in reach.
     pub(super) check_at: Option<Duration>,
-    /// An open that is slow asks the replicas once whether its ID is cancelled.
+    /// An open that is slow asks the replicas whether its ID is cancelled, until it has done so under a lease.
     pub(super) has_looked_up: bool,
     /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,

@@ -30,7 +30,6 @@ pub struct Directory {
 
 /// A file in memory, which a reboot takes. It names the boot, in case it is on a disk after all.
 struct ProofFile {
-    path: PathBuf,
     file: File,
     boot: u64,
 }
@@ -80,7 +79,7 @@ impl Directory {
     pub fn write(&self, write: &Write) -> io::Result<Written> {
         let written = self.try_write(write);
         if let (Err(_), Some(proof)) = (&written, &self.proof) {
-            _ = fs::remove_file(&proof.path);
+            _ = proof.file.set_len(0);
         }
         written
     }
@@ -134,14 +133,17 @@ impl ProofFile {
         }
         let user = rustix::process::geteuid().as_raw();
         let name = XxHash3_64::oneshot(data_dir.as_os_str().as_bytes());
-        let path = run_dir.join(format!("baton-ids-{user}-{name:016x}"));
-        let file = open_private(&path)?;
+        // `baton up` gives each replica a file with no name, in place of a directory.
+        let file = match fs::metadata(run_dir).is_ok_and(|it| it.is_file() && it.nlink() == 0) {
+            true => OpenOptions::new().read(true).write(true).open(run_dir)?,
+            false => open_private(&run_dir.join(format!("baton-ids-{user}-{name:016x}")))?,
+        };
         if file.metadata()?.uid() != user {
-            return Err(io::Error::other(format!("{} is another user's", path.display())));
+            return Err(io::Error::other("this replica's file there is another user's"));
         }
         // A write must not fail later for want of room.
         rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 16)?;
-        Ok(Self { path, file, boot: XxHash3_64::oneshot(&boot) })
+        Ok(Self { file, boot: XxHash3_64::oneshot(&boot) })
     }
 
     fn read(&self) -> Option<Proof> {

@@ -90,6 +90,10 @@ impl Store {
         self.base.snapshot.map_or(0, |it| it.bytes)
     }
 
+    pub fn snapshot_index(&self) -> u64 {
+        self.base.snapshot.map_or(0, |it| it.position.index)
+    }
+
     pub fn free_bytes(&self) -> Option<u64> {
         self.free_bytes
     }

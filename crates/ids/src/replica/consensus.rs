@@ -132,6 +132,11 @@ impl Consensus {
         self.log_mut().trim(unwanted, done, bytes_max);
     }
 
+    /// With the entries that have come since it last settled.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.log().unwritten_bytes() + self.node.raft.raft_log.unstable.entries_size
+    }
+
     pub fn first_index(&self) -> u64 {
         self.node.raft.raft_log.first_index()
     }
@@ -273,7 +278,7 @@ impl Consensus {
             MessageType::MsgRequestPreVoteResponse => {
                 !message.reject && (message.term <= self.term() || self.last() < floor)
             }
-            MessageType::MsgAppend => self.log().unwritten_bytes() > UNWRITTEN_BYTES_MAX,
+            MessageType::MsgAppend => self.unwritten_bytes() > UNWRITTEN_BYTES_MAX,
             _ => false,
         };
         if message.msg_type == MessageType::MsgHeartbeat && message.term >= self.term() {
@@ -296,7 +301,7 @@ impl Consensus {
         self.is_leader()
             && self.node.raft.lead_transferee.is_none()
             && self.last().index - self.committed() < UNCOMMITTED_ENTRIES_MAX
-            && self.log().unwritten_bytes() <= UNWRITTEN_BYTES_MAX
+            && self.unwritten_bytes() <= UNWRITTEN_BYTES_MAX
     }
 
     /// Call it only if it [can](Self::can_propose). Returns the entry's position.

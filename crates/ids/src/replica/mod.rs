@@ -181,10 +181,11 @@ impl Replica {
                     self.send(from, Body::Piece(piece));
                 }
             }
-            (Body::Raft(message), Some(Member { consensus, .. }), Some(floor)) if is_fellow => {
-                match consensus.has_forgotten(&message) {
-                    true => self.begin_life(),
-                    false => consensus.step(message, floor),
+            (Body::Raft(mut message), Some(member), Some(floor)) if is_fellow => {
+                if member.consensus.has_forgotten(&message) {
+                    self.begin_life();
+                } else if snapshots::fit_to_disk(&mut message, member, &self.store) {
+                    member.consensus.step(message, floor);
                 }
             }
             (Body::Forward(proposal), Some(member), _) if is_fellow => {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_protocol::table::TableId;
+use raft::prelude::Message;
 
 use super::consensus::Consensus;
 use super::copy::{TableCopy, Taking};
@@ -42,6 +43,21 @@ impl Need {
             _ => Self::None,
         }
     }
+}
+
+/// Cuts a leader's message down to the entries that the disk has room for until its next snapshot, since a
+/// backlog could fill it. False if none is left. It takes one at least, if a snapshot would free nothing.
+pub(super) fn fit_to_disk(message: &mut Message, member: &Member, store: &Store) -> bool {
+    let Some(capacity) = store.capacity_bytes() else { return true };
+    let (mut bytes, count) =
+        (store.log_bytes() + member.consensus.unwritten_bytes() as u64, message.entries.len());
+    let fitting = message.entries.iter().take_while(|entry| {
+        bytes += entry.data.len() as u64;
+        bytes <= 2 * (capacity / DISK_PER_LOG)
+    });
+    let kept = fitting.count().max(usize::from(store.snapshot_index() >= member.applied()));
+    message.entries.truncate(kept);
+    kept > 0 || count == 0
 }
 
 impl Replica {
@@ -106,9 +122,12 @@ impl Replica {
         let age = self.snapshot_at.map_or(unknown, |at| now.saturating_sub(at));
         match Need::of(&self.settings, &self.store, age) {
             Need::None => Vec::new(),
-            _ if member.has_work() => Vec::new(),
+            // While its table is held still for another's copy, all that has come since would be written again.
+            _ if member.applied() < member.consensus.committed() => Vec::new(),
             _ if member.consensus.is_leader() && self.settings.replicas > 1 => {
-                reaching(member.consensus.first_index())
+                // A follower that lags would give a copy that leaves the log as long as it is.
+                let halfway = self.store.snapshot_index().midpoint(member.applied());
+                reaching(member.consensus.first_index().max(halfway + 1))
             }
             Need::Due if is_anothers_turn => Vec::new(),
             Need::Due | Need::Overdue => vec![self.settings.ordinal],

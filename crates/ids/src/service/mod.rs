@@ -45,7 +45,7 @@ pub struct Service {
     /// Those of the last entry that it has applied.
     applied_rules: u32,
     /// How large a table the disks can hold.
-    disk_room_bytes: u64,
+    disk_room_bytes: Option<u64>,
     standing: Option<Standing>,
     lead: Option<Lead>,
     gateways: BTreeMap<LeaseId, GatewayLink>,
@@ -81,8 +81,8 @@ impl Service {
     pub fn new(settings: Settings) -> Self {
         Self {
             settings,
-            applied_rules: settings.rules,
-            disk_room_bytes: u64::MAX,
+            applied_rules: crate::table::FIRST_RULES,
+            disk_room_bytes: None,
             standing: None,
             lead: None,
             gateways: BTreeMap::new(),
@@ -109,7 +109,7 @@ impl Service {
 
     /// Notes how large a table the disks can hold and still compact. Its entries give no more room than that.
     pub fn set_disk_room(&mut self, bytes: u64) {
-        self.disk_room_bytes = bytes;
+        self.disk_room_bytes = Some(bytes);
     }
 
     /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
@@ -256,8 +256,7 @@ impl Service {
             return None;
         }
         *counted_until += elapsed;
-        let room_bytes = self.settings.room_bytes.min(self.disk_room_bytes);
-        let (settings, proposals) = (Settings { room_bytes, ..self.settings }, queue.take());
+        let (settings, proposals) = (self.settings.on_disks(self.disk_room_bytes), queue.take());
         let elapsed = elapsed.min(ELAPSED_MAX);
         unapplied.push_back((now.max(self.now), elapsed));
         Some(Entry { elapsed, settings, proposals })

@@ -103,7 +103,7 @@ fn append_at(
         {
             room = wanted;
         } else if head.oldest_in_need.is_none_or(is_oldest)
-            && records.room.admits_oldest(room, head.settings)
+            && records.room.admits_oldest(room, needed - room, head.settings)
         {
             // One log can end, and so give its room back.
             (head.oldest_in_need, room) = (Some((number, now)), needed);
@@ -115,7 +115,10 @@ fn append_at(
         let Some(answer) = &mut record.answer else { return };
         answer.room = room;
         answer.extend(now, run, &append);
-        append.extras.into_iter().for_each(|it| answer.note(append.position, *it));
+        if let Some(mut extras) = append.extras {
+            extras.hint.take_if(|_| append.position > 0 && planted.is(RuleMistake::KeepFirstHint));
+            answer.note(append.position, *extras);
+        }
     });
     Ok(())
 }

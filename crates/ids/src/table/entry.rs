@@ -11,10 +11,13 @@ use minicbor::{Decode, Encode};
 /// A release that changes the effect of any entry, or adds a command or a field, raises this and keeps
 /// the old rules for entries that name them. Its leader may name the new rules only while every
 /// replica knows them, and its gateways may send a new command only to such a leader.
-pub(crate) const RULES: u32 = 1;
+pub(crate) const RULES: u32 = 2;
+
+/// From these rules on, no tenant can take the last of the [room](super::room), and the disks limit the oldest log.
+const RULES_WITH_RESERVES: u32 = 2;
 
 /// The earliest that a disk can hold.
-const FIRST_RULES: u32 = 1;
+pub(crate) const FIRST_RULES: u32 = 1;
 
 /// No time in an entry counts for more than ten years, so that no sum of them overflows.
 const TIME_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -61,6 +64,9 @@ pub struct Settings {
     /// Once a tenant has so many cancelled IDs, its cancel of an unknown one is refused.
     #[n(4)]
     pub tenant_cancels_max: u64,
+    /// A quarter of what a majority of the disks hold. None under the first rules.
+    #[n(5)]
+    pub disk_room_bytes: Option<u64>,
 }
 
 impl Settings {
@@ -69,11 +75,31 @@ impl Settings {
 
     pub fn new(lease: Duration, memory_bytes: u64, keep_answers: Duration) -> Self {
         let (room_bytes, tenant_cancels_max) = (memory_bytes, 100_000);
-        Self { rules: RULES, lease, room_bytes, keep_answers, tenant_cancels_max }
+        Self {
+            rules: RULES,
+            lease,
+            room_bytes,
+            keep_answers,
+            tenant_cancels_max,
+            disk_room_bytes: None,
+        }
     }
 
     pub fn with_lease(lease: Duration) -> Self {
         Self::new(lease, Self::MEMORY_BYTES_DEFAULT, Self::KEEP_ANSWERS_DEFAULT)
+    }
+
+    /// The same, with no more room than the disks have, if that is known.
+    pub(crate) fn on_disks(self, disk_room_bytes: Option<u64>) -> Self {
+        Self {
+            room_bytes: self.room_bytes.min(disk_room_bytes.unwrap_or(u64::MAX)),
+            disk_room_bytes: disk_room_bytes.filter(|_| self.has_reserves()),
+            ..self
+        }
+    }
+
+    pub(super) fn has_reserves(&self) -> bool {
+        self.rules >= RULES_WITH_RESERVES
     }
 }
 

@@ -8,6 +8,8 @@ pub enum RuleMistake {
     AppendAfterTheEnding,
     /// An answer leaves nothing behind, so its request is served afresh.
     NoTombstone,
+    /// A log goes on naming its first stream. That alone is harmless, since gateways trust no hint.
+    KeepFirstHint,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

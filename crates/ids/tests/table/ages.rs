@@ -162,6 +162,21 @@ fn an_ids_minute_counts_from_when_the_table_has_its_close() {
 }
 
 #[test]
+fn a_body_that_is_refused_within_an_ids_minute_and_sent_again_after_it_takes_nothing() {
+    let mut fleet = Fleet::new(3);
+    fleet.serve(1, id("a"));
+    let now = fleet.now;
+    fleet.client(1).close(now, id("a").key);
+    fleet.pass(seconds(59));
+    fleet.gateways[0].state = State::CutOff;
+    assert_eq!(fleet.open(0, id("a"), OTHER_BODY), Err(Error::TableSilent));
+    fleet.pass(seconds(3));
+    fleet.gateways[0].state = State::Linked;
+    fleet.pass(seconds(2));
+    assert_eq!(fleet.open(1, id("a"), BODY), Ok(1));
+}
+
+#[test]
 fn time_with_no_leader_does_not_count_towards_a_minute() {
     for next_leader in [0, 1, 2] {
         let mut fleet = Fleet::new(3);
@@ -185,6 +200,17 @@ fn a_lookup_at_a_replica_that_is_behind_finds_no_cancel_that_is_over() {
     fleet.client(1).look_up(now, LookupId(1), &[id("a").key], ms(0));
     let events = fleet.events_after(1, ms(1));
     assert!(matches!(&events[..], [Event::LookupDone { cancelled, .. }] if cancelled.is_empty()));
+}
+
+#[test]
+fn nor_does_that_of_a_gateway_which_has_yet_to_learn_the_tables_time() {
+    let mut fleet = Fleet::new(3);
+    fleet.cancel_a(0).unwrap();
+    fleet.lagging = Some(2);
+    fleet.pass(seconds(62));
+    fleet.elect(None);
+    fleet.start(1);
+    assert_eq!(fleet.open(1, id("a"), BODY), Err(Error::TableSilent));
 }
 
 #[test]

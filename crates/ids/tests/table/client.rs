@@ -291,3 +291,14 @@ fn a_leader_that_has_not_heard_from_every_replica_does_not_raise_the_rules() {
     service.set_rules(later.rules, true);
     assert_eq!(service.propose(seconds(2)).unwrap().settings, later);
 }
+
+/// It has just been upgraded, and a replica that is down may not have been.
+#[test]
+fn nor_does_one_that_has_yet_to_apply_an_entry() {
+    let settings = Settings::with_lease(LEASE);
+    let mut service = Service::new(settings);
+    service.set_disk_room(u64::MAX);
+    service.set_standing(ms(0), Some(LEADING));
+    service.set_rules(settings.rules, false);
+    assert_eq!(service.propose(seconds(1)).unwrap().settings, Settings { rules: 1, ..settings });
+}

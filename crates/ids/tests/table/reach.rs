@@ -42,6 +42,21 @@ fn a_cut_off_gateway_refuses_ids_in_time_and_keeps_those_that_it_has() {
     assert_eq!([running, id("a")].map(|it| fleet.open(0, it, BODY)), [Ok(1), Ok(0)]);
 }
 
+/// Its heartbeats wait for its thread, whose rounds take 45 ms.
+#[test]
+fn a_gateway_that_is_short_of_cpu_gives_the_table_up_only_after_several_rounds() {
+    let mut fleet = Fleet::new(3);
+    fleet.gateways[0].state = State::Delayed;
+    fleet.ask("a").unwrap();
+    fleet.pass_by(ms(180), ms(45));
+    assert!(fleet.is_in_reach());
+    let mut answered = fleet.clone();
+    answered.gateways[0].state = State::Linked;
+    assert!(matches!(answered.events_after(0, ms(1))[..], [Event::Opened { .. }]));
+    fleet.pass_by(ms(90), ms(45));
+    assert_eq!(fleet.events_after(0, ms(0)), revoked(id("a"), Error::TableSilent));
+}
+
 #[test]
 fn a_table_with_slow_disks_stays_in_reach_and_serves_every_request() {
     let (mut fleet, mut opened) = (with_slow_disks(), 0);
@@ -112,6 +127,18 @@ fn a_cancel_ends_its_stream_before_any_disk_has_it() {
     let now = fleet.now;
     fleet.client(1).cancel(now, CancelId(1), id("a"));
     assert_eq!(fleet.events_after(0, ms(0)), revoked(id("a"), Error::Cancelled));
+}
+
+#[test]
+fn a_cancel_ends_a_request_that_waits_for_its_gateways_first_lease() {
+    let mut fleet = Fleet::new(3);
+    fleet.sync_time = ms(900);
+    fleet.start(0);
+    fleet.ask("a").unwrap();
+    fleet.pass(ms(10));
+    let now = fleet.now;
+    fleet.client(1).cancel(now, CancelId(1), id("a"));
+    assert_eq!(fleet.events_after(0, ms(30)), revoked(id("a"), Error::TableSilent));
 }
 
 #[test]

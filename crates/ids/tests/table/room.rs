@@ -200,24 +200,44 @@ fn every_replica_refuses_by_the_room_that_the_leaders_entry_names() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "Full")]
-    fn one_tenants_cancels_leave_room_for_anothers_first() {
-        let mut log = small();
-        let flood = (0..).map(|it| cancel(id(&it.to_string())));
-        _ = flood.take_while(|it| log.run(1, it.clone()) == Some(Done)).count();
-        log.check([(0, 1, cancel(Id::new(OTHER_TENANT, "a")), Done)]);
+#[test]
+fn one_tenants_cancels_leave_room_for_anothers_first() {
+    let mut log = small();
+    for tenant in (1..=20).map(|it| Tenant([it; 16])) {
+        let flood = (0..).map(|it| cancel(Id::new(tenant, &it.to_string())));
+        assert!(flood.take_while(|it| log.run(1, it.clone()) == Some(Done)).count() > 0);
     }
+}
 
-    #[test]
-    #[should_panic(expected = "Full")]
-    fn one_tenants_longest_answers_leave_room_for_anothers_request() {
-        let (mut log, long) = (small(), vec![7; 250_000]);
-        log.check([(0, 1, open(id("a"), BODY), opened(0))]);
-        log.check([(0, 1, first(id("a"), 0, &long).into(), WON)]);
-        log.check([(0, 2, open(Id::new(OTHER_TENANT, "a"), BODY), opened(0))]);
-    }
+#[test]
+fn one_tenants_longest_answers_leave_room_for_anothers_request() {
+    let (mut log, long, other) = (small(), vec![7; 250_000], Id::new(OTHER_TENANT, "b"));
+    log.check([
+        (0, 1, open(id("a"), BODY), opened(0)),
+        (0, 1, first(id("a"), 0, &long).into(), WON),
+    ]);
+    let mut by_the_first_rules = log.clone();
+    by_the_first_rules.settings.rules = 1;
+    by_the_first_rules.check([(0, 2, open(other, BODY), Full)]);
+    log.check([
+        (0, 2, open(other, BODY), opened(0)),
+        (0, 2, first(other, 0, &[7; 9000]).into(), WON),
+    ]);
+    let before = log.table.used_bytes();
+    (3..=255).for_each(|it| _ = fill(&mut log, Tenant([it; 16]), 256));
+    assert!((ROOM / 8..ROOM / 4).contains(&(log.table.used_bytes() - before)));
+}
+
+#[test]
+fn not_even_the_oldest_log_grows_past_what_the_disks_can_compact() {
+    let (mut log, long, a) = (small(), vec![7; 100_000], id("a"));
+    log.settings.disk_room_bytes = Some(ROOM / 2);
+    log.check([
+        (0, 1, open(a, BODY), opened(0)),
+        (0, 1, first(a, 0, &long).into(), WON),
+        (0, 1, next(a, 100_000, &long).into(), no_room()),
+        (0, 2, open(Id::new(OTHER_TENANT, "b"), BODY), opened(0)),
+    ]);
+    log.settings.disk_room_bytes = Some(ROOM);
+    log.check([(0, 1, first(a, 100_000, &long).into(), WON)]);
 }

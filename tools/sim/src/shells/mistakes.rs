@@ -3,7 +3,7 @@
 use baton_gateway::Gateway;
 use baton_ids::replica::MemoryDisk;
 use baton_ids::replica::Replica;
-use baton_ids::testing;
+use baton_ids::{RuleMistake, testing};
 use baton_protocol::table::Reply;
 
 use crate::setup::Mistake;
@@ -16,8 +16,13 @@ pub(crate) fn in_disk(mut disk: MemoryDisk, mistake: Option<Mistake>) -> MemoryD
 }
 
 pub(super) fn in_replica(mut replica: Replica, mistake: Option<Mistake>) -> Replica {
-    if let Some(Mistake::Table(mistake)) = mistake {
-        replica.plant(mistake);
+    match mistake {
+        Some(Mistake::Table(mistake)) => replica.plant(mistake),
+        // A true hint always names a stream that goes on from the log.
+        Some(Mistake::Gateway(baton_gateway::Mistake::AdoptUnchecked)) => {
+            replica.plant(RuleMistake::KeepFirstHint)
+        }
+        _ => {}
     }
     replica
 }

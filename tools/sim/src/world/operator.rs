@@ -10,7 +10,7 @@ use rand::Rng;
 use super::World;
 use super::processes::{Place, Running};
 use crate::events::Input;
-use crate::faults::Operation;
+use crate::faults::{Fault, Harm, Operation};
 use crate::ids::ProcessId;
 use crate::shells::{ReplicaShell, Shell};
 
@@ -95,14 +95,17 @@ impl World {
         }
     }
 
-    /// None unless some of the shard's replicas are gone for good, and all the others are awake.
+    /// None unless some of the shard's replicas are gone for good, and all the others are awake and can write.
     fn trust(&mut self, shard: usize) -> Option<()> {
         let (now, past) = (self.now(), &self.history.shards[shard]);
         let led_until = past.leaders.iter().map(|(_, term)| term.end);
         let waits_since = led_until.chain(past.trusted_at.last().copied()).max()?;
         let replicas = self.setup.replicas_of(shard);
         let left = Vec::from_iter(replicas.filter(|it| self.processes[it.0].place == Place::Held));
-        if left.len() == self.setup.table.replicas || now.saturating_sub(waits_since) < TRUST_AFTER
+        let hangs = |it: &Fault| matches!(it.harm, Harm::HangDisk(_)) && it.during.contains(&now);
+        if left.len() == self.setup.table.replicas
+            || self.history.faults.iter().any(hangs)
+            || now.saturating_sub(waits_since) < TRUST_AFTER
         {
             return None;
         }

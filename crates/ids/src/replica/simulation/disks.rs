@@ -136,6 +136,21 @@ fn compaction_bounds_every_disk_and_pauses_no_leader() {
 }
 
 #[test]
+fn a_small_disk_that_has_hung_is_not_filled_by_what_it_has_missed() {
+    let mut world = World::idle(Conditions::of(3), 0);
+    world.machines.iter_mut().for_each(|it| it.disk.capacity_bytes = 256 << 10);
+    let [_, follower] = world.leader_first();
+    world.run(500);
+    let lives = world.replica(follower).lives;
+    world.hang(follower);
+    world.run(200_000);
+    world.machines[follower].disk.hangs_until = ms(0);
+    world.run(5_000);
+    assert_eq!(world.replica(follower).readiness(), Ok(()));
+    assert_eq!(world.replica(follower).lives, lives, "a write has failed");
+}
+
+#[test]
 fn disks_that_fill_together_give_busy_and_then_room_again() {
     for replicas in [1, 3, 5] {
         let mut conditions = Conditions::of(replicas);

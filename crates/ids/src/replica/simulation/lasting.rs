@@ -115,6 +115,26 @@ fn a_copy_ends_on_a_slow_link() {
 }
 
 #[test]
+fn a_donor_that_holds_its_table_still_does_not_compact_its_own_log() {
+    let mut conditions = Conditions::of(3);
+    conditions.settings.compact_after_bytes = 4 << 10;
+    conditions.settings.purge_within = std::time::Duration::from_secs(2);
+    let mut world = World::new(conditions, 0);
+    let taker = world.begin_slow_copy(60);
+    for _ in 0..8_000 {
+        world.step();
+        for replica in world.running() {
+            let own =
+                replica.taking.copy.as_ref().filter(|it| it.donor == replica.settings.ordinal);
+            let lag =
+                own.zip(replica.log_ends()).map_or(0, |(it, ends)| ends.1 - it.position.index);
+            assert!(lag < 100, "it is to write {lag} entries again");
+        }
+    }
+    assert!(!world.is_ready(taker));
+}
+
+#[test]
 fn a_copy_goes_on_after_each_stall() {
     let mut world = World::of(3);
     let taker = world.begin_slow_copy(500);
