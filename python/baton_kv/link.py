@@ -25,6 +25,7 @@ from vllm.v1.request import Request, RequestStatus
 from .chunks import Chunks
 from .hooks import LISTEN, find
 from .jobs import Event, Inputs, Rejected, events_of
+from .promises import Promises
 from .secret import proofs
 from .sidecar import log
 
@@ -56,8 +57,14 @@ class Link:
 class Links:
     """Each link's own thread reads orders and prepares requests. The engine's thread does the rest."""
 
-    def __init__(self, core: Any, chunks: Chunks) -> None:
-        self._core, self._chunks = core, chunks
+    def __init__(
+        self,
+        core: Any,
+        chunks: Chunks,
+        promises: Promises,
+        hand_off: Callable[[Request], dict[str, Any] | None],
+    ) -> None:
+        self._core, self._chunks, self._promises, self._cut = core, chunks, promises, hand_off
         self._inputs: Inputs | None = None
         self._ports: dict[str, int] = {}
         self._links: set[Link] = set()
@@ -105,6 +112,12 @@ class Links:
             found[0].events.append((found[1], event))
             found[0].flush()
 
+    def tell_staging(
+        self, request: Request, promise: int, cached_tokens: int, handle: object
+    ) -> None:
+        staging = {"promise": promise, "cached_tokens": cached_tokens, "handle": json.dumps(handle)}
+        self.tell(request, {"Staging": staging})
+
     def _accept(self, listener: socket.socket) -> None:
         while True:
             with suppress(OSError):
@@ -141,7 +154,9 @@ class Links:
             case {"lend": count}:
                 self._call(self._chunks.lend, count)
             case {"job": job, "hand_off": True}:
-                self._call_with_request(link, job, lambda it: self.tell(it, {"HandedOff": None}))
+                self._call_with_request(link, job, self._hand_off)
+            case {"promise": number, "due_in_ms": due_in_ms}:
+                self._call(self._promises.schedule, number, due_in_ms)
             case {"job": job, "stop": True}:
                 self._call_with_request(link, job, self._stop)
             case _:
@@ -160,6 +175,11 @@ class Links:
             self._chunks.allow(request, chunk)
         # It belongs to no wave, so a data-parallel engine that is idle wakes the others.
         self._core._handle_client_request(EngineCoreRequestType.ADD, (request, -1))
+
+    def _hand_off(self, request: Request) -> None:
+        handle = self._cut(request)
+        cut = handle and {"tokens": handle["baton_cut"], "handle": json.dumps(handle)}
+        self.tell(request, {"HandedOff": cut})
 
     def _stop(self, request: Request) -> None:
         self._forget(request.request_id)

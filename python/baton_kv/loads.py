@@ -57,7 +57,8 @@ class Loads:
         if prompt.names is None or start == cut:
             return None
         blocks = prompt.names.of_blocks(blocks_of(self._groups.pages(start, cut), tables))
-        return Load(request.request_id, list(blocks.values()), list(blocks), prompt.wanted.sources)
+        sources, promise = prompt.wanted.sources, prompt.wanted.promise
+        return Load(request.request_id, list(blocks.values()), list(blocks), sources, promise)
 
     def take_causes(self) -> list[str]:
         """One for each prompt that has been computed again since the last call."""

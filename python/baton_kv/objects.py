@@ -50,9 +50,7 @@ def object_of(writer: Writer, branch: Branch, layout: Layout) -> Body:
     spelled = {it: rules.terminal(layout.spelling.exactly(it)) for it in names}
     members = {it: layout.member(spelled[it], _schemas_for(it, branch)) for it in names}
     required = [members[it] for it in names if it in needed]
-    optional = [
-        (members[it], turn) for it, turn in _first_turns(names, {*needed}) if members[it]
-    ]
+    optional = [(members[it], turn) for it, turn in _first_turns(names, {*needed}) if members[it]]
     unlisted = rules.rule(either(_unlisted(writer, branch, layout, either(spelled.values()))))
     least, most = counts_of(branch, "Properties")
     least, most = max(least - len(required), 0), None if most is None else most - len(required)
@@ -119,7 +117,9 @@ def _members(
     others = []
     for bit, (member, turn) in enumerate(optional, flags):
         has_flag = bit < PARAMETER_BITS
-        terms = [f"bit_clear({bit})"] * has_flag + [f"ge({order}, {turn})"] * (is_ordered and turn > 0)
+        terms = [f"bit_clear({bit})"] * has_flag + [f"ge({order}, {turn})"] * (
+            is_ordered and turn > 0
+        )
         condition = reduce("and({}, {})".format, terms) if terms else TRUE
         others.append(f"{member} {after}{f'set_bit({bit})' if has_flag else '_'} %if {condition}")
     others += [f"{unlisted} {after}_ %if {has_required}"] * bool(unlisted)

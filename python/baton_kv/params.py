@@ -17,7 +17,7 @@ LOGGED = "baton_logged"
 # Baton's own worker sends these too.
 WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample", "baton_holder", "baton_wait_ms"}
 WORKERS_KEYS |= {"baton_stream", "baton_tenant", "baton_pauses", "baton_yields_to"}
-WORKERS_KEYS |= {"baton_batch", "baton_weight", LOGGED}
+WORKERS_KEYS |= {"baton_batch", "baton_weight", "baton_promise", LOGGED}
 
 # The sidecar parses the address.
 ADDRESS = re.compile(r"[0-9a-f.:\[\]]{1,64}")
@@ -32,6 +32,8 @@ class Wanted:
     salt: str
     # How many tokens the source has, if it has said so.
     cut: int | None = None
+    # What it is staging them under: see `promises.py`.
+    promise: int | None = None
 
 
 @dataclass
@@ -52,8 +54,9 @@ def keep_only(keys: Collection[str], params: object) -> None:
 def read_wanted(params: dict[str, Any], ranks: int) -> Wanted:
     sources, salt = params.get("baton_agents", []), params.get("baton_salt", "")
     if _are_addresses(sources, ranks) and _fits(SALT, salt):
-        cut = params.get("baton_cut")
-        return Wanted(sources, salt, cut if type(cut) is int and cut >= 0 else None)
+        return Wanted(
+            sources, salt, _count(params.get("baton_cut")), _count(params.get("baton_promise"))
+        )
     return Wanted([], "")
 
 
@@ -62,6 +65,10 @@ def read_holder(params: dict[str, Any], ranks: int) -> Holder | None:
     if _are_addresses(sources, ranks) and type(wait_ms) is int and 0 <= wait_ms < 1 << 32:
         return Holder(sources, wait_ms)
     return None
+
+
+def _count(value: object) -> int | None:
+    return value if type(value) is int and 0 <= value < 1 << 64 else None
 
 
 def _are_addresses(sources: object, ranks: int) -> bool:

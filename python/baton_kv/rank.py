@@ -32,6 +32,7 @@ class Load:
     names: list[str]
     # The source's sidecar for each rank. Empty if the request names none that will do.
     sources: list[str]
+    promise: int | None = None
     # Whether to look in this rank's own pool first.
     reuses: bool = False
 
@@ -109,7 +110,9 @@ class Rank:
         source = load.sources[self.number] if load.sources else ""
         fetch = sidecar.complete if load.reuses else sidecar.fetch
         copies = list(enumerate(load.blocks))
-        self._loads[load.request] = [_Fetch(sidecar, *fetch(load.names, source), copies)]
+        self._loads[load.request] = [
+            _Fetch(sidecar, *fetch(load.names, source, load.promise), copies)
+        ]
 
     def search(self, search: Search) -> None:
         sidecar, it = self.supervisor.sidecar, search.holder
@@ -143,7 +146,7 @@ class Rank:
         source = sample.sources[self.number] if sample.sources else ""
 
         def fetch() -> None:
-            id, pages = sidecar.fetch(sample.names, source)
+            id, pages = sidecar.fetch(sample.names, source, None)
             if error := pages.exception():
                 log.warning("Baton did not load a sample: %s", error)
             sidecar.release(id)

@@ -160,13 +160,24 @@ class Sidecar:
     def empty(self) -> None:
         self._send(op="empty")
 
-    def fetch(self, names: list[str], source: str) -> tuple[int, Future[Pages]]:
-        """The pages come after their proof and their seals. Follow it with `release`."""
-        return self._ask(op="fetch", names=names, source=source)
+    def promise(self, number: int, due_in_ms: int | None) -> None:
+        """Asks that name it wait for their pages. Follow it with `end`."""
+        self._send(op="promise", promise=number, due_in_ms=due_in_ms)
 
-    def complete(self, names: list[str], source: str) -> tuple[int, Future[Pages]]:
+    def end(self, promise: int) -> None:
+        self._send(op="end", promise=promise)
+
+    def fetch(
+        self, names: list[str], source: str, promise: int | None
+    ) -> tuple[int, Future[Pages]]:
+        """The pages come after their proof and their seals. Follow it with `release`."""
+        return self._ask(op="fetch", names=names, source=source, promise=promise)
+
+    def complete(
+        self, names: list[str], source: str, promise: int | None
+    ) -> tuple[int, Future[Pages]]:
         """A fetch that takes as many of its first pages as it can from this pool."""
-        return self._ask(op="complete", names=names, source=source)
+        return self._ask(op="complete", names=names, source=source, promise=promise)
 
     def release(self, id: int) -> None:
         self._take(id)

@@ -40,7 +40,12 @@ class Link:
         return self.start(tokens, {"do_remote_decode": True}, chunk, salt, max_tokens=1)
 
     def start(
-        self, tokens: list[int], handle: Json, chunk: int | None = None, salt: str = "0" * 32, **params
+        self,
+        tokens: list[int],
+        handle: Json,
+        chunk: int | None = None,
+        salt: str = "0" * 32,
+        **params,
     ) -> int:
         body = {"kv_transfer_params": handle, "cache_salt": salt}
         body["sampling_params"] = {"temperature": 0, "detokenize": False} | params

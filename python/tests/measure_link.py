@@ -25,7 +25,10 @@ def free_engine(role: str, streams: int) -> Vllm:
     vllm.command += ["--load-format=dummy", "--hf-overrides", json.dumps(sizes)]
     vllm.command += [f"--max-model-len={CONTEXT_TOKENS}", f"--max-num-seqs={2 * streams}"]
     vllm.command += [f"--kv-cache-memory-bytes={300 * CONTEXT_TOKENS * streams}"]
-    vllm.command += ["--max-num-batched-tokens=16384", "--worker-extension-cls=free_model.FreeModel"]
+    vllm.command += [
+        "--max-num-batched-tokens=16384",
+        "--worker-extension-cls=free_model.FreeModel",
+    ]
     vllm.environment["PYTHONPATH"] += f":{Path(__file__).parent}"
     return vllm
 
@@ -62,7 +65,11 @@ async def measure(fleet: Fleet, way: str, streams: int, seconds: float) -> None:
         body = {"token_ids": PROMPT, "sampling_params": params | {"detokenize": False}}
         target = fleet.engines[1].url, "/inference/v1/generate", body
     else:
-        target = fleet.gateways[0].api, "/v1/completions", {"model": "model", "prompt": "a"} | params
+        target = (
+            fleet.gateways[0].api,
+            "/v1/completions",
+            {"model": "model", "prompt": "a"} | params,
+        )
     seen: Counter = Counter()
     tasks = [asyncio.create_task(stream(*target, seen)) for _ in range(streams)]
     await asyncio.sleep(WARM_UP_S)
@@ -74,7 +81,9 @@ async def measure(fleet: Fleet, way: str, streams: int, seconds: float) -> None:
         task.cancel()
     tokens, each = spent.pop("tokens"), spent.pop("seconds")
     events = spent.pop("events", 0)
-    print(f"{way}: {count:.0f} streams, {tokens / each:.0f} tokens/s in {events / each:.0f} events/s")
+    print(
+        f"{way}: {count:.0f} streams, {tokens / each:.0f} tokens/s in {events / each:.0f} events/s"
+    )
     print("  µs of CPU a token:", {name: round(1e6 * it / tokens, 2) for name, it in spent.items()})
     await asyncio.sleep(5)
 

@@ -111,7 +111,9 @@ def test_prompts_that_wait_give_their_blocks_to_one_that_may_run(vllm: Vllm, lin
         assert link.next(jobs[-1])["Computed"]["tokens"] == 750
     link.order(job=jobs[0], advance=1000)
     assert "Staged" in link.next(jobs[0])
-    wait_until(lambda: vllm.metrics().sum("vllm:num_preemptions_total") > before, "one gave way", 60)
+    wait_until(
+        lambda: vllm.metrics().sum("vllm:num_preemptions_total") > before, "one gave way", 60
+    )
 
 
 @pytest.mark.parametrize(

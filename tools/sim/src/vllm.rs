@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::{Finish, Logprob, TokenId, mix};
-use baton_vllm::worker::{Cost, Engine, Event, Job, Order, Request, Worker};
+use baton_protocol::{Finish, Logprob, Promise, TokenId, mix};
+use baton_vllm::worker::{Cost, Cut, Engine, Event, Job, Order, Request, Tier, Worker};
 use serde_json::Value;
 
 /// The time of a step, as its worker is told.
@@ -38,6 +38,11 @@ pub struct Vllm {
     pub pass_time: Duration,
     /// How many tokens it finds in its cache for each prompt in turn. After those it finds none.
     pub cache_hits: VecDeque<u32>,
+    /// With one, its pages are pulled early, and its streams move unless `is_uncuttable`.
+    pub has_tier: bool,
+    pub is_uncuttable: bool,
+    pub prompts_staged: usize,
+    hand_offs: Vec<Job>,
     pass_ends_at: Duration,
     jobs: BTreeMap<Job, Work>,
 }
@@ -50,6 +55,7 @@ struct Work {
     /// Of a prefill: how many more tokens it may compute, and how many were cached and are done.
     allowed: u32,
     begun: Option<(u32, u32)>,
+    is_promised: bool,
     random: u64,
     logprobs_per_token: usize,
 }
@@ -76,6 +82,12 @@ impl Context {
     }
 }
 
+/// Whether each of the answer's tokens was drawn after all those before it.
+pub fn is_unspliced(prompt: &[TokenId], answer: &[TokenId]) -> bool {
+    let next = |before: Context, &token| before.allows(token).then(|| before.followed_by(token));
+    answer.iter().try_fold(Context::of(prompt), next).is_some()
+}
+
 /// The log-probabilities that it gives to those tokens.
 pub fn logprobs_of(tokens: &[TokenId], per_token: usize) -> Vec<Logprob> {
     let row = |&token| (0..per_token).map(move |rank| Logprob { token, value: -(rank as f32) });
@@ -96,7 +108,7 @@ impl Vllm {
         let cost = Cost::through(one, 101, 2 * one);
         Engine {
             context_tokens: baton_protocol::CONTEXT_TOKENS_MAX as u32,
-            tier: Default::default(),
+            tier: Tier { tokens: 100_000 * u64::from(self.has_tier), ..Tier::default() },
             identity: baton_model::NAME.into(),
             layout: self.weights.to_string().into(),
             pool_tokens: 100_000,
@@ -112,12 +124,12 @@ impl Vllm {
     pub fn obey(&mut self, order: Order, chance: impl FnOnce() -> u64) {
         match order {
             Order::Start(job, request) => self.start(job, &request, chance()),
-            Order::Lend(_) => {}
+            Order::Lend(_) | Order::Schedule { .. } => {}
             Order::Advance(job, tokens) => {
                 _ = self.jobs.entry(job).and_modify(|it| it.allowed += tokens)
             }
             Order::Stop(job) => _ = self.jobs.remove(&job),
-            Order::HandOff(_) => unreachable!("it has no second tier"),
+            Order::HandOff(job) => self.hand_offs.push(job),
         }
     }
 
@@ -138,6 +150,7 @@ impl Vllm {
                 _ => u32::MAX,
             },
             begun: None,
+            is_promised: false,
             random: seed.unwrap_or(chance),
             logprobs_per_token: params["logprobs"].as_u64().unwrap_or(0) as usize,
         };
@@ -162,12 +175,35 @@ impl Vllm {
         } else if self.is_hung {
             return;
         }
+        for job in mem::take(&mut self.hand_offs) {
+            let work = self.jobs.get(&job).filter(|_| !self.is_uncuttable);
+            let cut = work.map(|it| Cut { tokens: it.tokens.len() as u32, handle: "{}".into() });
+            worker.handle(now, job, Event::HandedOff(cut));
+        }
         if self.jobs.is_empty() {
             self.pass_ends_at = now + self.pass_time;
         }
         self.jobs.retain(
-            |&job, Work { tokens, context, tokens_left, allowed, begun, random, logprobs_per_token }| {
+            |&job,
+             Work {
+                 tokens,
+                 context,
+                 tokens_left,
+                 allowed,
+                 begun,
+                 is_promised,
+                 random,
+                 logprobs_per_token,
+             }| {
                 let Some(left) = tokens_left else {
+                    if self.has_tier && !mem::replace(is_promised, true) {
+                        let (promise, handle) = (Promise(*random), "{}".into());
+                        worker.handle(
+                            now,
+                            job,
+                            Event::Staging { promise, cached_tokens: 0, handle },
+                        );
+                    }
                     if now < self.pass_ends_at || *allowed == 0 {
                         return true;
                     }
@@ -180,6 +216,7 @@ impl Vllm {
                         worker.handle(now, job, Event::Computed { tokens: done, cached_tokens });
                         return true;
                     }
+                    self.prompts_staged += 1;
                     worker.handle(now, job, Event::Staged { cached_tokens, handle: "{}".into() });
                     return false;
                 };

@@ -59,14 +59,13 @@ impl<T: Copy + Eq> Backlog<T> {
     /// How long until each class's pages have left, and how much of the link's time each has lately had.
     pub fn load(
         &self,
-        now: Duration,
         page_time: Duration,
         utilisation: f32,
     ) -> (PerClass<Duration>, PerClass<f32>) {
         let part = self.admission.batch_part() as f32;
         let shares =
             PerClass { interactive: utilisation * (1.0 - part), batch: utilisation * part };
-        (forecast(now, page_time).time_for(now, &self.queue), shares)
+        (forecast(Duration::ZERO, page_time).time_for(Duration::ZERO, &self.queue), shares)
     }
 
     /// The deadlines that the sender has yet to be given, in order. [`Duration::MAX`] goes last.
@@ -126,14 +125,14 @@ impl<T: Copy + Eq> Backlog<T> {
     }
 
     /// Now and then puts the overdue deferred transfers first, each until some of its pages have left.
-    pub fn rotate_deferred(&mut self, now: Duration, progressed: T) {
+    pub fn rotate_deferred(&mut self, now: Duration, has_progressed: impl Fn(T) -> bool) {
         let is_rotation_due = now - self.rotated_at > STANDSTILL_MAX;
         if is_rotation_due {
             self.rotated_at = now;
         }
         for waiting in self.queue.put_off().filter(|it| it.is_deferred && now > it.due_at) {
             let (id, _) = self.transfers[&waiting.owner];
-            if id == progressed {
+            if has_progressed(id) {
                 self.deadlines.push((id, Duration::MAX));
             } else if is_rotation_due {
                 self.deadlines.push((id, waiting.due_at));

@@ -55,7 +55,8 @@ impl BestPace {
 
     /// Returns whether that job was a trial.
     pub(super) fn handle(&mut self, now: Duration, job: Job, event: &Event, cost: &Cost) -> bool {
-        let Some(trial) = self.trial.take_if(|it| it.job == job) else { return false };
+        let has_ended = !matches!(event, Event::Staging { .. });
+        let Some(trial) = self.trial.take_if(|it| it.job == job && has_ended) else { return false };
         if matches!(event, Event::Staged { .. }) {
             self.observe(now, now - trial.began_at, cost.work(trial.tokens));
         }

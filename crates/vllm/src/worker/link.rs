@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Account, BlockHash, Finish, Logprob, RequestKey, Sampling, TokenId};
+use baton_protocol::{Account, BlockHash, Finish, Logprob, Promise, RequestKey, Sampling, TokenId};
 use serde::Deserialize;
 
 /// One request in an engine.
@@ -23,6 +23,11 @@ pub enum Order {
     Stop(Job),
     /// Stages a running stream's pages. It goes on, and [`Event::HandedOff`] follows.
     HandOff(Job),
+    /// Says how soon the pages of an [`Event::Staging`] should have left. With no time, they go last.
+    Schedule {
+        promise: Promise,
+        due_in: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -91,6 +96,7 @@ pub struct Cut {
 pub enum Event {
     /// A prompt's first chunk has begun, and its pages can be asked for.
     Staging {
+        promise: Promise,
         cached_tokens: u32,
         handle: Arc<str>,
     },

@@ -18,10 +18,14 @@ use tokio::time::{sleep, timeout};
 use super::client::{self, Description};
 use super::wire::{self, Socket};
 use super::{Action, Engine, Event, Order, Progress, Stages, Worker};
+use crate::LinkLoad;
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Pages that have left count against new prompts until the next look at the link.
+const LINK_LOOKS: u32 = 5;
 
 /// The sidecar's metrics that a worker with a pool of its own would have.
 const POOL_METRICS: [&str; 9] =
@@ -142,7 +146,9 @@ async fn follow(
     let vllm = driver.inspect(|shell| shell.vllm.clone());
     while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
         let look = look_at(&sidecars[0], driver, nic_started);
-        tokio::join!(sleep(POLL_INTERVAL), look, follow_progress(sidecars, driver));
+        let (progress, link) =
+            (follow_progress(sidecars, driver), follow_link(&sidecars[0], driver));
+        tokio::join!(sleep(POLL_INTERVAL), look, progress, link);
         if unreached.is_some() {
             unreached = unreached_nic(sidecars).await;
             driver.with(|shell, _| shell.callers.set_unreached_nic(unreached.clone()));
@@ -226,6 +232,18 @@ async fn follow_progress(sidecars: &[Server], driver: &Driver<WorkerShell>) {
         }
     };
     JoinSet::from_iter(sidecars.iter().cloned().enumerate().map(ask)).join_all().await;
+}
+
+/// Looks once, and several times more within a poll while pages may be waiting for the link.
+async fn follow_link(sidecar: &Server, driver: &Driver<WorkerShell>) {
+    for look in 0..LINK_LOOKS {
+        if look == 0 || driver.inspect(|shell| shell.worker.prefill.shipments.are_under_way()) {
+            let link = LinkLoad::deserialize(&status_of(sidecar).await["link"]);
+            let Ok(link) = link else { return };
+            driver.with(|shell, now| shell.worker.handle_link_load(now, link));
+        }
+        sleep(POLL_INTERVAL / LINK_LOOKS).await;
+    }
 }
 
 /// Null if it does not answer.

@@ -12,6 +12,7 @@ use super::*;
 mod cached;
 mod classes;
 mod hangs;
+mod links;
 mod pulls;
 mod shares;
 mod tier;

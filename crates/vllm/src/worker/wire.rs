@@ -65,6 +65,10 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
         Order::Lend(tokens) => json!({"lend": tokens}).to_string(),
         Order::Stop(Job(job)) => json!({"job": job, "stop": true}).to_string(),
         Order::HandOff(Job(job)) => json!({"job": job, "hand_off": true}).to_string(),
+        Order::Schedule { promise, due_in } => {
+            let due_in_ms = due_in.map(|it| u32::try_from(it.as_millis()).unwrap_or(u32::MAX));
+            json!({"promise": promise, "due_in_ms": due_in_ms}).to_string()
+        }
     };
     bytes.extend([json.len(), tokens.len()].iter().flat_map(|&it| (it as u32).to_le_bytes()));
     bytes.extend(json.as_bytes());

@@ -10,6 +10,7 @@ mod harm;
 mod keeping;
 mod limits;
 mod no_table;
+mod pulls;
 mod refusals;
 mod takeovers;
 mod unserved;

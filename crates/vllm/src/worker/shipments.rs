@@ -1,0 +1,137 @@
+//! The pages that a prefill's prompts have yet to send, so that it admits no more than its link carries.
+//!
+//! The first rank's sidecar says what has left. The other ranks send as much, at the same time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_policy::prefill::{Applicant, Backlog, Shipment, Waiting};
+use baton_protocol::{self as protocol, BLOCK_TOKENS, Load, Owner, Promise, Refusal};
+
+use super::{Action, Order, Outbox};
+use crate::LinkLoad;
+
+#[derive(Default)]
+pub(super) struct Shipments {
+    pub(super) block_tokens: usize,
+    backlog: Backlog<Owner>,
+    prompts: BTreeMap<Owner, Prompt>,
+    link: LinkLoad,
+}
+
+#[derive(Default)]
+struct Prompt {
+    due_at: Duration,
+    /// From when its engine has begun it.
+    promise: Option<Promise>,
+    is_staged: bool,
+}
+
+impl Shipments {
+    /// `computed_at` is when the engine would be done with it.
+    pub(super) fn admit(
+        &mut self,
+        now: Duration,
+        (prompt, order): (Applicant, &protocol::Prefill),
+        computed_at: Duration,
+        prompts_deferred: &mut u64,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let admitted =
+            self.backlog.admit(now, prompt, self.shipment(order), computed_at, prompts_deferred);
+        self.pass_deadlines_on(now, outbox);
+        admitted
+    }
+
+    pub(super) fn open(
+        &mut self,
+        now: Duration,
+        prompt: &Waiting,
+        order: &protocol::Prefill,
+        outbox: &mut Outbox,
+    ) {
+        self.cancel(|owner| owner == prompt.owner);
+        self.prompts.insert(prompt.owner, Prompt::default());
+        self.backlog.open(now, prompt, prompt.owner, self.shipment(order).pages);
+        self.pass_deadlines_on(now, outbox);
+    }
+
+    pub(super) fn begin(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        promise: Promise,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(prompt) = self.prompts.get_mut(&owner) {
+            prompt.promise = Some(promise);
+            prompt.schedule(now, outbox);
+        }
+    }
+
+    pub(super) fn staged(&mut self, owner: Owner) {
+        self.prompts.entry(owner).and_modify(|it| it.is_staged = true);
+    }
+
+    pub(super) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
+        self.prompts.retain(|&owner, _| !is_cancelled(owner));
+        self.backlog.cancel(is_cancelled);
+    }
+
+    /// A prompt that is staged and not being sent has left, or is not wanted.
+    pub(super) fn follow(&mut self, now: Duration, link: LinkLoad, outbox: &mut Outbox) {
+        for (&owner, prompt) in &self.prompts {
+            if let Some(pages) = prompt.pages_left(&link).or(prompt.is_staged.then_some(0)) {
+                self.backlog.update(owner, owner, pages);
+            }
+        }
+        let has_progressed = |it: &Prompt| it.pages_left(&link) != it.pages_left(&self.link);
+        self.backlog.rotate_deferred(now, |owner| has_progressed(&self.prompts[&owner]));
+        self.prompts.retain(|&owner, _| self.backlog.contains(owner));
+        self.link = link;
+        self.pass_deadlines_on(now, outbox);
+    }
+
+    /// A link that has never been filled has none.
+    pub(super) fn are_under_way(&self) -> bool {
+        !self.prompts.is_empty() && !self.link.page_time.is_zero()
+    }
+
+    pub(super) fn describe(&self, load: &mut Load) {
+        let (time, share) = self.backlog.load(self.link.page_time, self.link.utilisation);
+        (load.link_time, load.link_share) = (time.interactive, share.interactive);
+        load.link_token_time = self.link.page_time / self.block_tokens.max(1) as u32;
+        let mut batch = load.batch.unwrap_or_default();
+        (batch.link_time, batch.link_share) = (time.batch, share.batch);
+        load.batch = batch.if_any();
+    }
+
+    /// A page is one of the engine's blocks. Its last is always sent.
+    fn shipment(&self, order: &protocol::Prefill) -> Shipment {
+        let block_tokens = self.block_tokens.max(1);
+        let held_pages = order.destination.held_pages as usize * BLOCK_TOKENS / block_tokens;
+        let pages = order.length().div_ceil(block_tokens).saturating_sub(held_pages).max(1);
+        Shipment { pages, held_pages, page_time: self.link.page_time, slow_path_time: None }
+    }
+
+    fn pass_deadlines_on(&mut self, now: Duration, outbox: &mut Outbox) {
+        for (owner, due_at) in self.backlog.take_deadlines() {
+            if let Some(prompt) = self.prompts.get_mut(&owner).filter(|it| it.due_at != due_at) {
+                prompt.due_at = due_at;
+                prompt.schedule(now, outbox);
+            }
+        }
+    }
+}
+
+impl Prompt {
+    fn pages_left(&self, link: &LinkLoad) -> Option<usize> {
+        link.pages_left.get(&self.promise?).copied()
+    }
+
+    fn schedule(&self, now: Duration, outbox: &mut Outbox) {
+        let due_in = (self.due_at < Duration::MAX).then(|| self.due_at.saturating_sub(now));
+        let order = self.promise.map(|promise| Order::Schedule { promise, due_in });
+        outbox.actions.extend(order.map(Action::Order));
+    }
+}

@@ -1,0 +1,159 @@
+"""Pages leave a prefill while it computes, and leave a decode while it steps."""
+
+import os
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
+
+import psutil
+import pytest
+from clients import Answer, Json, Judge, ask, chat, prose, salted
+from fleet import BLOCK_TOKENS, PATIENCE_S, Server, Vllm, wait_until
+from gateway import Fleet, Stream, behind_gateways, engine, plainly
+
+LONG_TOKENS, STORY_TOKENS = 900, 150
+
+
+@pytest.fixture(scope="module")
+def fleet(logs: Path) -> Iterator[Fleet]:
+    roles = ["kv_producer", "kv_consumer", "kv_consumer"]
+    engines = [
+        engine(f"vllm-{i}", logs, role, settings={"faults": True}) for i, role in enumerate(roles)
+    ]
+    # So that a long prompt has several chunks on any machine.
+    engines[0].command += ["--max-num-batched-tokens=128", "--max-num-seqs=16"]
+    with behind_gateways(engines, 1, "--ttft-objective=60s") as fleet:
+        yield fleet
+
+
+def long_prompt(**fields: Any) -> Json:
+    question = f"{prose(LONG_TOKENS, random.Random(0))}\nWhich animals did I mention?"
+    return salted(chat(question, stream=True, **fields))
+
+
+def story(**fields: Any) -> Json:
+    question = f"{prose(2 * STORY_TOKENS, random.Random(1))}\nTell me a story about a lighthouse."
+    return salted(chat(question, stream=True, max_tokens=STORY_TOKENS, ignore_eos=True, **fields))
+
+
+@contextmanager
+def asking(fleet: Fleet, request: Json) -> Iterator[Future[Answer]]:
+    with ThreadPoolExecutor() as pool:
+        yield pool.submit(ask, cast(Server, SimpleNamespace(url=fleet.gateways[0].api)), request)
+
+
+def soon(look: Callable[[], object], what: str) -> None:
+    """Looks often, since a chunk takes little time."""
+    deadline = time.monotonic() + 60
+    while not look():
+        assert time.monotonic() < deadline, f"waited until {what}"
+        time.sleep(0.005)
+
+
+def pages_arrived(fleet: Fleet) -> int:
+    tickets = (ticket for vllm in fleet.engines[1:] for ticket in vllm.sidecar()["tickets"])
+    return sum(ticket.get("pages_arrived", 0) for ticket in tickets)
+
+
+def total(metric: str, *vllms: Vllm, **labels: str) -> float:
+    return sum(vllm.metrics().sum(metric, **labels) for vllm in vllms)
+
+
+def computed(*vllms: Vllm) -> float:
+    return total("vllm:prompt_tokens_by_source_total", *vllms, source="local_compute")
+
+
+def expect_pages_back(fleet: Fleet) -> None:
+    """Sooner than any lease would free them."""
+
+    def is_idle(vllm: Vllm) -> bool:
+        return vllm.pages_in_use() == 0 == vllm.metrics().sum("vllm:kv_cache_usage_perc")
+
+    wait_until(lambda: all(map(is_idle, fleet.engines)), "pages were back", 15)
+    assert total("baton_seal_failures_total", *fleet.engines) == 0
+
+
+@contextmanager
+def stopped_in_mid_prompt(fleet: Fleet) -> Iterator[None]:
+    """Prefill's model stands still from when its first pages have reached a decode's pool."""
+    pid = psutil.Process(fleet.engines[0].sidecar()["pid"]).ppid()
+    soon(lambda: pages_arrived(fleet), "pages had arrived")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_a_long_prompts_first_pages_arrive_before_its_last_are_computed(
+    fleet: Fleet, judge: Judge
+) -> None:
+    prefill, *decodes = fleet.engines
+    staged, abandoned = "baton_pages_staged_total", "baton_tickets_quarantined_total"
+    before = total(staged, prefill), total(abandoned, *decodes), computed(*decodes)
+    with asking(fleet, long_prompt()) as answer, stopped_in_mid_prompt(fleet):
+        arrived, pages = pages_arrived(fleet), total(staged, prefill) - before[0]
+    print(f"{arrived} pages had arrived when {pages} were staged")
+    assert 0 < arrived <= pages < LONG_TOKENS // BLOCK_TOKENS
+    judge.expect([answer.result()])
+    # That ticket brought them all, and decode has computed only the last token.
+    assert total(abandoned, *decodes) == before[1]
+    wait_until(lambda: computed(*decodes) == before[2] + 1, "vLLM counted it", 60)
+    expect_pages_back(fleet)
+
+
+def test_a_cancel_in_mid_prompt_frees_both_pools_and_its_late_writes_are_refused(
+    fleet: Fleet, judge: Judge
+) -> None:
+    def refused() -> float:
+        return total("baton_stale_writes_refused_total", *decodes)
+
+    api, stream, decodes = fleet.gateways[0].api, Stream(plainly(long_prompt())), fleet.engines[1:]
+    prefill, before = fleet.engines[0], refused()
+    sent = prefill.metrics().sum("baton_pages_sent_total")
+    with decodes[0].fault("hold-writes"), decodes[1].fault("hold-writes"):
+        with ThreadPoolExecutor() as pool:
+            pool.submit(stream.read, api)
+            soon(lambda: prefill.metrics().sum("baton_pages_sent_total") > sent, "pages had left")
+            stream._cancel(api)
+        assert stream.error == "cancelled"
+        wait_until(lambda: not any(it.pages_in_use() for it in decodes), "tickets were closed", 15)
+    wait_until(lambda: refused() > before, "a late write was refused", 60)
+    expect_pages_back(fleet)
+    with asking(fleet, long_prompt()) as answer:
+        judge.expect([answer.result()])
+
+
+def test_a_prompt_outlives_its_prefills_sidecar_dying_between_two_chunks(
+    fleet: Fleet, judge: Judge
+) -> None:
+    pid = fleet.engines[0].sidecar()["pid"]
+    with asking(fleet, long_prompt()) as answer, stopped_in_mid_prompt(fleet):
+        os.kill(pid, signal.SIGKILL)
+    judge.expect([answer.result()])
+    expect_pages_back(fleet)
+
+
+def test_a_drain_moves_a_stream_with_its_pages(fleet: Fleet, judge: Judge) -> None:
+    """Its penalty and its `min_tokens` go on from its log."""
+    gateway, made = fleet.gateways[0], "baton_generation_tokens_total"
+    tokens = {it: it.metric(made) for it in fleet.workers[1:]}
+    moves, before = gateway.metric("baton_streams_migrated_total"), computed(*fleet.engines)
+    accepted = fleet.workers[0].metric("baton_prompt_tokens_total")
+    with asking(fleet, story(frequency_penalty=0.5, min_tokens=100)) as answer:
+        [old] = wait_until(lambda: [it for it in tokens if it.metric(made) > tokens[it]], "it ran")
+        prompt_tokens = fleet.workers[0].metric("baton_prompt_tokens_total") - accepted
+        old.process.terminate()
+        assert old.process.wait(PATIENCE_S) == 0 and not answer.done()
+    judge.expect([answer.result()])
+    assert gateway.metric("baton_streams_migrated_total") == moves + 1
+    assert fleet.workers[0].metric("baton_prompt_tokens_total") == accepted + prompt_tokens
+    # The new decode computes only the tokens that were made during the copy.
+    assert prompt_tokens < computed(*fleet.engines) - before < prompt_tokens + STORY_TOKENS
+    expect_pages_back(fleet)
