@@ -9,10 +9,10 @@ use baton_lab::traffic::{Lane, Plan, PlanId, Traffic};
 use baton_protocol::Role;
 use baton_transport::FenceKind;
 
-use crate::Scenario;
 use crate::faults::Harm;
 use crate::models::{ModelSetup, Naming};
-use crate::setup::Setup;
+use crate::setup::{Engine, Setup};
+use crate::{ELASTIC_SEEDS_FROM, Scenario};
 
 fn elastic(prefill: usize, decode: usize, pages: u32) -> Scenario {
     let mut scenario = Scenario::calm(pages);
@@ -195,4 +195,16 @@ mod known_issues {
         let percent = 100 * hits.page_bytes_across_zones / hits.page_bytes;
         assert!(percent < 5, "{percent}% of page bytes crossed");
     }
+}
+
+#[test]
+fn promises_hold_with_elastic_roles_in_front_of_vllm() {
+    let run = |seed| {
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.setup.engine = Engine::Vllm;
+        let run = scenario.run(false);
+        assert!(run.problems.is_empty(), "seed {seed}: {:?}", run.problems);
+        run.hits.role_changes
+    };
+    assert!((ELASTIC_SEEDS_FROM..).take(100).map(run).sum::<u64>() > 50);
 }

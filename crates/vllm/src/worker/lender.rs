@@ -84,7 +84,7 @@ impl Lender {
         decode: &Decode,
         outbox: &mut Outbox,
     ) {
-        if decode.stepping() == 0 {
+        if decode.next_step_time(Class::Batch).is_none() {
             self.had_streams = false;
             self.slices.forgive_overruns();
         }

@@ -11,6 +11,7 @@ use super::*;
 
 mod cached;
 mod classes;
+mod elastic;
 mod hangs;
 mod links;
 mod pulls;

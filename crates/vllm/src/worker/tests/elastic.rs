@@ -1,0 +1,299 @@
+//! Both stages on one engine.
+
+use baton_protocol::{BLOCK_TOKENS, Class, FirstTokenLimit};
+
+use super::*;
+
+const OBJECTIVE: Duration = ms(125);
+
+/// An elastic worker, before an engine whose steps take as long as it was measured to.
+struct Bench {
+    worker: Worker,
+    now: Duration,
+    token_time: Duration,
+    limit: Option<u32>,
+    streams: Vec<Job>,
+    prompts: BTreeMap<Job, Chunk>,
+    /// How many tokens of each prompt it has computed.
+    computed: BTreeMap<BlockHash, u32>,
+    replies: Vec<Reply>,
+}
+
+struct Chunk {
+    salt: BlockHash,
+    length: u32,
+    allowed: u32,
+}
+
+impl Bench {
+    fn new(role: Role) -> Self {
+        let mut worker =
+            Worker::new(Stages { role, is_elastic: true }, Some(ItlObjective(OBJECTIVE)));
+        worker.call(NOW, GATEWAY, Call::Hello(NodeId(1)));
+        worker.engine_found(engine(256));
+        let (prompts, computed) = (BTreeMap::new(), BTreeMap::new());
+        let (streams, replies) = (Vec::new(), Vec::new());
+        Self {
+            worker,
+            now: NOW,
+            token_time: ms(1),
+            limit: None,
+            streams,
+            prompts,
+            computed,
+            replies,
+        }
+    }
+
+    /// So many streams have had a token.
+    fn streaming(count: u8) -> Self {
+        let mut bench = Self::new(Role::Decode);
+        (0..count).for_each(|it| bench.begin(it, reserve(it, 0)));
+        bench.step();
+        bench
+    }
+
+    fn begin(&mut self, attempt: u8, reserve: Call) {
+        assert_eq!(self.refusal(reserve), None);
+        self.refusal(pull(attempt, &[]));
+    }
+
+    fn refusal(&mut self, call: Call) -> Option<Refusal> {
+        self.replies.clear();
+        self.worker.call(self.now, GATEWAY, call);
+        self.obey();
+        let refusal = |it: &Reply| {
+            if let Reply::Refused { refusal, .. } = it { Some(*refusal) } else { None }
+        };
+        self.replies.iter().find_map(refusal)
+    }
+
+    fn obey(&mut self) {
+        for action in actions(&mut self.worker) {
+            match action {
+                Action::Reply(_, reply) => self.replies.push(reply),
+                Action::Order(Order::Start(
+                    job,
+                    Request::Prefill { tokens, salt, first_chunk, .. },
+                )) => {
+                    let (length, allowed) = (tokens.len() as u32, first_chunk.unwrap_or(u32::MAX));
+                    self.prompts.insert(job, Chunk { salt, length, allowed });
+                }
+                Action::Order(Order::Start(job, _)) => self.streams.push(job),
+                Action::Order(Order::Advance(job, tokens)) => {
+                    self.prompts.get_mut(&job).unwrap().allowed += tokens
+                }
+                Action::Order(Order::Lend(limit)) => self.limit = limit,
+                Action::Order(Order::Stop(job)) => {
+                    self.streams.retain(|&it| it != job);
+                    self.prompts.remove(&job);
+                }
+                Action::Order(other) => panic!("{other:?}"),
+            }
+        }
+    }
+
+    /// Returns how long it took.
+    fn step(&mut self) -> Duration {
+        let token = |&job| (job, Event::Tokens(vec![TokenId(7)], None));
+        let mut events = Vec::from_iter(self.streams.iter().map(token));
+        let mut time = ms(40 + 10 * events.len() as u64);
+        self.prompts.retain(|&job, Chunk { salt, length, allowed }| {
+            let done = self.computed.entry(*salt).or_default();
+            let tokens = (*length - *done).min(*allowed).min(self.limit.unwrap_or(u32::MAX));
+            (*done, *allowed, time) =
+                (*done + tokens, *allowed - tokens, time + self.token_time * tokens);
+            if done == length {
+                events.push((
+                    job,
+                    Event::Staged { cached_tokens: *done - tokens, handle: "{}".into() },
+                ));
+            } else if *allowed == 0 && tokens > 0 {
+                events.push((job, Event::Computed { tokens: *done, cached_tokens: 0 }));
+            }
+            done != length
+        });
+        self.now += time;
+        self.worker.report(self.now, Report::Step(events));
+        self.worker.tick(self.now);
+        self.obey();
+        time
+    }
+
+    /// Admits a prompt, and returns the time of each step until it is staged.
+    fn compute(&mut self, order: Prefill) -> Vec<Duration> {
+        assert_eq!(self.refusal(Call::Prefill(order)), None);
+        self.steps_until_staged()
+    }
+
+    fn steps_until_staged(&mut self) -> Vec<Duration> {
+        let mut steps = Vec::new();
+        while !self.replies.iter().any(|it| matches!(it, Reply::Staged { .. })) {
+            steps.push(self.step());
+            assert!(steps.len() < 1000, "it was never staged");
+        }
+        assert!(
+            !self.replies.iter().any(|it| matches!(it, Reply::Harmed(_) | Reply::Failed { .. }))
+        );
+        steps
+    }
+
+    fn load(&self) -> Load {
+        let Reply::Load(load) = self.worker.load() else { panic!("it is draining") };
+        load
+    }
+}
+
+/// A prompt that shares no block with another.
+fn order(attempt: u8, tokens: usize, due_in_ms: u64) -> Prefill {
+    let Call::Prefill(usual) = prompt(attempt, 0, due_in_ms) else { unreachable!() };
+    let blocks = (0..tokens.div_ceil(BLOCK_TOKENS))
+        .map(|it| BlockHash(((it << 8) as u128 + u128::from(attempt)).to_le_bytes()));
+    Prefill { tokens: vec![TokenId(0); tokens], blocks: blocks.collect(), ..usual }
+}
+
+fn long_stream(attempt: u8, tokens: u32) -> Call {
+    let Call::Reserve(usual) = reserve(attempt, 0) else { unreachable!() };
+    Call::Reserve(Reserve { tokens, ..usual })
+}
+
+fn mean(steps: &[Duration]) -> Duration {
+    steps.iter().sum::<Duration>() / steps.len() as u32
+}
+
+#[test]
+fn only_an_elastic_worker_takes_the_stage_that_it_was_not_started_for() {
+    for (role, other) in [(Role::Prefill, reserve(1, 0)), (Role::Decode, prompt(1, 0, 1000))] {
+        assert!(!is_admitted(&mut worker(role), other.clone()));
+        let mut bench = Bench::new(role);
+        bench.obey();
+        assert!(
+            matches!(&bench.replies[..], [.., Reply::Welcome(it)] if it.capabilities.is_elastic)
+        );
+        assert_eq!(bench.refusal(other), None);
+    }
+}
+
+#[test]
+fn a_prompt_has_the_time_that_steps_leave_of_the_objective_and_all_of_it_once_the_streams_have_gone()
+ {
+    let mut bench = Bench::streaming(2);
+    let steps = bench.compute(order(9, 2000, 9000));
+    assert!(
+        steps.iter().all(|&it| it <= OBJECTIVE) && mean(&steps) > OBJECTIVE * 5 / 6,
+        "{steps:?}"
+    );
+    assert_eq!(bench.worker.lender.steps_lent, steps.len() as u64);
+    (0..2).for_each(|it| _ = bench.refusal(Call::Abort(AttemptId(it))));
+    assert!(bench.compute(order(10, 2000, 9000)).len() <= 6);
+}
+
+#[test]
+fn two_prompts_share_what_a_step_leaves() {
+    let mut bench = Bench::streaming(2);
+    assert_eq!(bench.refusal(Call::Prefill(order(8, 100, 9000))), None);
+    let steps = bench.compute(order(9, 100, 9000));
+    assert!(steps.iter().all(|&it| it <= OBJECTIVE), "{steps:?}");
+}
+
+#[test]
+fn steps_that_overrun_are_made_up_for_and_are_not_blamed_on_the_streams() {
+    let mut bench = Bench::streaming(2);
+    bench.token_time = ms(3);
+    let steps = bench.compute(order(9, 1000, 20_000));
+    assert!(mean(&steps) <= OBJECTIVE, "{steps:?}");
+    assert!(bench.load().step_time < ms(65));
+}
+
+#[test]
+fn a_lender_forecasts_and_reports_the_pace_that_it_has() {
+    let mut bench = Bench::streaming(2);
+    assert_eq!(bench.refusal(Call::Prefill(order(8, 1000, 1500))), Some(Refusal::NoTime));
+    assert_eq!(Bench::new(Role::Decode).refusal(Call::Prefill(order(8, 1000, 1500))), None);
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 1000, 2500))), None);
+    let Load { queue_time, streams, .. } = bench.load();
+    let took = bench.steps_until_staged().iter().sum::<Duration>();
+    assert!(streams == 2 && queue_time.abs_diff(took) < took / 8, "{queue_time:?}, {took:?}");
+}
+
+#[test]
+fn full_steps_leave_no_time_for_a_new_prompt_but_a_lost_stream_slows_them() {
+    let mut bench = Bench::streaming(8);
+    assert_eq!(bench.refusal(Call::Prefill(order(8, 10, 20_000))), Some(Refusal::Busy));
+    let steps = bench.compute(Prefill {
+        priority: Priority::Running,
+        is_urgent: Some(true),
+        ..order(9, 600, 3000)
+    });
+    assert!(steps.len() <= 7 && steps.iter().all(|&it| it <= 2 * OBJECTIVE), "{steps:?}");
+}
+
+#[test]
+fn streams_that_join_a_lender_make_its_prompt_late_by_little_more_than_a_second() {
+    let mut bench = Bench::streaming(1);
+    let began_at = bench.now;
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 500, 1500))), None);
+    (1..8).for_each(|it| bench.begin(it, reserve(it, 0)));
+    let steps = bench.steps_until_staged();
+    assert!(bench.now - began_at < ms(3500) && steps.iter().all(|&it| it < ms(400)), "{steps:?}");
+}
+
+#[test]
+fn no_new_stream_is_taken_while_a_prompt_needs_over_half_of_the_time() {
+    for (limit_ms, refusal) in [(3000, Some(Refusal::Busy)), (5000, None)] {
+        let mut bench = Bench::new(Role::Prefill);
+        let limit =
+            FirstTokenLimit { due_in: ms(limit_ms), may_overrun: false, may_give_way: None };
+        assert_eq!(
+            bench.refusal(Call::Prefill(Prefill { limit: Some(limit), ..order(9, 2000, 2500) })),
+            None
+        );
+        assert_eq!(bench.refusal(reserve(1, 0)), refusal);
+    }
+}
+
+#[test]
+fn an_interactive_prompt_does_not_keep_to_the_objective_of_batch_streams() {
+    let mut bench = Bench::new(Role::Decode);
+    let Call::Reserve(usual) = reserve(1, 0) else { unreachable!() };
+    bench.begin(1, Call::Reserve(Reserve { class: Some(Class::Batch), ..usual }));
+    bench.step();
+    assert!(bench.compute(order(9, 1000, 1200)).len() <= 6);
+}
+
+#[test]
+fn streams_and_prompts_do_not_count_on_the_same_blocks() {
+    let mut bench = Bench::new(Role::Decode);
+    bench.begin(1, long_stream(1, 6000));
+    assert_eq!(bench.refusal(Call::Prefill(order(8, 4000, 20_000))), Some(Refusal::NoRoom));
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 3000, 20_000))), None);
+    assert_eq!(bench.refusal(long_stream(2, 1500)), Some(Refusal::NoRoomYet));
+    bench.refusal(Call::Abort(AttemptId(9)));
+    assert_eq!(bench.refusal(long_stream(2, 1500)), None);
+}
+
+#[test]
+fn a_prompt_and_its_own_stream_have_the_same_blocks_and_the_whole_engine() {
+    let mut bench = Bench::new(Role::Prefill);
+    assert_eq!(bench.refusal(long_stream(1, 7000)), None);
+    assert_eq!(bench.refusal(Call::Prefill(order(1, 7000, 9000))), None);
+    assert_eq!(bench.refusal(long_stream(2, 1000)), None);
+    assert!(bench.steps_until_staged().iter().sum::<Duration>() < ms(8200));
+    bench.refusal(pull(1, &[]));
+    bench.step();
+    assert!(
+        bench.replies.iter().any(|it| matches!(it, Reply::Step(step) if step.tokens.len() == 1))
+    );
+}
+
+#[test]
+fn an_engine_that_makes_tokens_has_not_hung_though_a_prompt_gets_nowhere() {
+    let mut bench = Bench::streaming(1);
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 100, 1000))), None);
+    bench.prompts.clear();
+    (0..400).for_each(|_| _ = bench.step());
+    assert!(!bench.replies.iter().any(|it| matches!(it, Reply::Harmed(_))));
+    bench.replies.clear();
+    (0..4).for_each(|_| _ = bench.step());
+    assert!(!bench.replies.iter().any(|it| matches!(it, Reply::Progress { .. })));
+}
