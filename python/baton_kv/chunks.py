@@ -36,7 +36,7 @@ class Chunks:
         def clip_chunk(request: Request, computed: int, wanted: int) -> Any:
             if (allowed := self._allowed.get(request)) is None:
                 return clip(request, computed, wanted)
-            allowed = min(allowed, self._lent or allowed)
+            allowed = allowed if self._lent is None else min(allowed, self._lent)
             # On a CPU, a first step of one token ends the engine of some recurrent models.
             end = max(computed + allowed, 2)
             tokens = min(wanted, end + -end % step - computed)
@@ -88,7 +88,7 @@ class Chunks:
         return [(it, {"Computed": _progress(it)}) for it in ended]
 
     def _may_run(self, request: Request) -> bool:
-        return self._allowed.get(request) != 0
+        return request not in self._allowed or 0 not in (self._allowed[request], self._lent)
 
 
 def _progress(request: Request) -> dict[str, int]:

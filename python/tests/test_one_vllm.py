@@ -123,3 +123,14 @@ def test_prompts_that_wait_give_their_blocks_to_one_that_may_run(vllm: Vllm, lin
 def test_the_link_rejects_what_vllm_would(link: Link, tokens: list[int], params: Json) -> None:
     assert "Rejected" in link.next(link.start(tokens, {}, max_tokens=1, **params))
     assert len(link.answer(link.start([1], {}, max_tokens=1))) == 1
+
+
+def test_a_step_has_only_as_much_of_a_prompt_as_is_lent(link: Link) -> None:
+    link.order(lend=0)
+    prompt = link.prefill([*range(100, 200)], chunk=1000)
+    link.answer(link.start([1, 2, 3], {}, max_tokens=8, ignore_eos=True))
+    assert not link.events[prompt]
+    stream = link.start([1, 2, 3], {}, max_tokens=100, ignore_eos=True)
+    link.next(stream)
+    link.order(lend=10)
+    assert "Staged" in link.next(prompt) and len(link.events[stream]) >= 9

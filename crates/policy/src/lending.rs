@@ -117,6 +117,12 @@ impl TimeSlices {
         Loan { step_time, round_max }
     }
 
+    /// None while earlier passes are being made up for.
+    pub fn pass_time_beside(&self, step_time: Duration) -> Option<Duration> {
+        let loan = self.loan_beside(step_time);
+        (loan.has_room() || self.deficit < PASS_TIME_MIN).then(|| loan.pass_time())
+    }
+
     pub fn step_ended(&mut self, at: Duration) {
         let (round, round_max) =
             (at.saturating_sub(self.step_ended_at), self.objective.round_max());
@@ -170,9 +176,7 @@ impl TimeSlices {
             }
             Some(step_time) if is_after_step => {
                 let late_by = now - self.step_ended_at;
-                let loan = self.loan_beside(step_time + late_by);
-                let may_pass = loan.has_room() || self.deficit < PASS_TIME_MIN;
-                (may_pass.then(|| loan.pass_time()), self.step_ended_at)
+                (self.pass_time_beside(step_time + late_by), self.step_ended_at)
             }
             Some(_) => (None, now),
         }

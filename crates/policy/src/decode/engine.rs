@@ -121,6 +121,20 @@ impl Steps {
     }
 }
 
+/// How full `share` of an engine would be if its steps were slowed from `gap` to the objective. By
+/// Little's law, streams pile up in proportion to the time between their tokens.
+pub fn share_when_packed(
+    share: f32,
+    gap: Duration,
+    empty_step: Duration,
+    objective: ItlObjective,
+) -> f32 {
+    let gap = gap.max(empty_step);
+    // Long streams fill the pool while steps are still quick, so they never come to be that slow.
+    let gap_when_full = empty_step.as_secs_f32() + (gap - empty_step).as_secs_f32() / share;
+    share * (gap_when_full.min(objective.round_max().as_secs_f32()) / gap.as_secs_f32()).max(1.0)
+}
+
 impl Phase {
     pub(super) fn has_a_token(self) -> bool {
         matches!(self, Self::Stepping | Self::HeldBack)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_policy::lending::Loan;
 use baton_protocol::{Class, PerClass};
 
 use super::cost::Cost;
@@ -13,13 +14,23 @@ const CHUNK_STEP_TOKENS: usize = 128;
 /// The tokens of a short chunk take this many times as long as a request for only one does.
 const SHORT_CHUNK_OVERHEADS: u32 = 2;
 
+/// Beside streams, a chunk is spread over this many steps. The step between two chunks has none of it.
+const LENT_STEPS: u32 = 8;
+
 #[derive(Default)]
 pub(super) struct Chunks {
     pub(super) block_tokens: usize,
     pub(super) expects_interactive: bool,
+    /// How many tokens a step can have, if the engine has streams.
+    pub(super) lent_tokens: Option<usize>,
 }
 
 impl Chunks {
+    /// How much of each lent step is lost to the steps between chunks.
+    pub(super) fn overhead(loan: Loan) -> Duration {
+        loan.pass_time() / LENT_STEPS
+    }
+
     /// Whether prompts of that class go one short chunk at a time, so that another waits for little.
     pub(super) fn are_short(&self, class: Class) -> bool {
         class.is_batch() && self.expects_interactive
@@ -40,7 +51,8 @@ impl Chunks {
             let steps = time.div_duration_f64(cost.of_one_more()) / step_tokens as f64;
             (steps as u16).max(1) as usize * step_tokens
         };
-        let usual = within(CHUNK_TIME, CHUNK_STEP_TOKENS);
+        let lent = self.lent_tokens.map(|it| it.clamp(1, u16::MAX.into()) * LENT_STEPS as usize);
+        let usual = lent.unwrap_or_else(|| within(CHUNK_TIME, CHUNK_STEP_TOKENS));
         let short = within(SHORT_CHUNK_OVERHEADS * cost.of(1), self.block_tokens.max(1)).min(usual);
         let batch = if self.are_short(Class::Batch) { short } else { usual };
         PerClass { interactive: usual, batch }

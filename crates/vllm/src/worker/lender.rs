@@ -30,41 +30,60 @@ impl Lender {
         self.set_limit(None, outbox);
     }
 
-    /// Whether a prompt can be taken on beside the streams. If so, it is to be forecast with their loan.
+    /// Offers `prefill` a prompt, if the streams leave time and blocks for it.
     pub(super) fn admit_prompt(
         &mut self,
         now: Duration,
-        (owner, order): (Owner, &protocol::Prefill),
-        (prefill, decode): (&mut Prefill, &Decode),
+        (owner, order): (Owner, protocol::Prefill),
+        (prefill, decode): (&mut Prefill, &mut Decode),
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
         self.review(now, prefill, decode, outbox);
         // The prompt's own stream takes no step until the prompt is done, and will have the same blocks.
-        let step_time = decode.step_time_beside(order.account().class, Some(owner));
-        let loan = step_time.map(|it| self.slices.loan_beside(it));
+        let class = order.account().class;
+        let loan =
+            decode.step_time_beside(class, Some(owner)).map(|it| self.slices.loan_beside(it));
         prefill.set_loan(loan);
         let has_time = loan.is_none_or(|it| it.has_room() && !self.slices.is_urgent);
-        if order.priority == Priority::New && !has_time {
+        // A suspect begins beside no other request, unless there is no other worker.
+        let may_share_blame =
+            !decode.has(owner) && decode.beginners().any(|it| it || order.is_suspect);
+        if may_share_blame || (order.priority == Priority::New && !has_time) {
             return Err(Refusal::Busy);
         }
-        decode.leaves_room_for(order.length(), Some(owner)).then_some(()).ok_or(Refusal::NoRoom)
+        let victims = decode.victims_for(owner, class, order.length()).ok_or(Refusal::NoRoom)?;
+        prefill.accept(now, owner, order, outbox).map(|()| decode.preempt(now, &victims, outbox))
     }
 
-    /// Whether a stream leaves enough for the prompts that have been admitted.
+    /// Offers `decode` a stream, if that leaves enough for the prompts that have been admitted.
     pub(super) fn admit_stream(
         now: Duration,
-        reserve: &Reserve,
-        (prefill, decode): (&Prefill, &Decode),
+        (owner, reserve): (Owner, Reserve),
+        (prefill, decode): (&Prefill, &mut Decode),
+        outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
-        if reserve.priority == Priority::New && needs_the_machine(now, prefill) {
+        let for_others = || prefill.admitted().filter(|it| !decode.has(it.owner));
+        if for_others().any(|it| it.is_suspect)
+            || (reserve.priority == Priority::New && needs_the_machine(now, prefill))
+        {
             return Err(Refusal::Busy);
         }
         // The engine puts other prompts aside for the one that it is computing, so only the longest counts.
-        let for_others = prefill.lengths().filter(|&(owner, _)| !decode.has(owner));
-        match for_others.map(|(_, tokens)| tokens + reserve.tokens as usize).max() {
-            Some(tokens) if !decode.leaves_room_for(tokens, None) => Err(Refusal::NoRoomYet),
-            _ => Ok(()),
+        let tokens = for_others().map(|it| it.length + reserve.tokens as usize).max();
+        if tokens.is_some_and(|it| !decode.leaves_room_for(it, &[])) {
+            return Err(Refusal::NoRoomYet);
         }
+        decode.reserve(now, owner, reserve, outbox)
+    }
+
+    /// Whether a step that ends now has had a part of a prompt.
+    pub(super) fn is_lending(&self, prefill: &Prefill) -> bool {
+        prefill.computing() > 0 && self.limit != Some(0)
+    }
+
+    /// The recent time between tokens.
+    pub(super) fn gap(&self) -> Duration {
+        self.slices.gap()
     }
 
     /// Streams have had a token, in a step that may have had a part of a prompt too.
@@ -88,7 +107,7 @@ impl Lender {
             self.had_streams = false;
             self.slices.forgive_overruns();
         }
-        self.slices.is_urgent = prefill.has_urgent_prompt();
+        self.slices.is_urgent = prefill.admitted().any(|it| it.is_urgent);
         let step_time = decode.step_time_beside(Class::Interactive, None);
         prefill.set_loan(step_time.map(|it| self.slices.loan_beside(it)));
 
@@ -97,12 +116,15 @@ impl Lender {
         let cannot_wait = needs_the_machine(now, prefill)
             || first.is_some_and(|it| lending::is_starved(now, &it, prefill.queue(), pace));
         let pass_time = match decode.next_step_time(class).filter(|_| !cannot_wait) {
-            Some(step_time) => Some(self.slices.loan_beside(step_time).pass_time()),
+            Some(step_time) => Some(self.slices.pass_time_beside(step_time).unwrap_or_default()),
             // A longer step would look like a hang, or hold up a first token.
             None => decode.suspects().next().map(|_| RESCUE_PASS_TIME),
         };
         let token_time = prefill.cost.alone().of_one_more() * prefill.computing().max(1) as u32;
-        self.set_limit(pass_time.map(|it| it.div_duration_f64(token_time).max(1.0) as u32), outbox);
+        let tokens = |time: Duration| {
+            (time.div_duration_f64(token_time) as u32).max((!time.is_zero()).into())
+        };
+        self.set_limit(pass_time.map(tokens), outbox);
     }
 
     fn set_limit(&mut self, limit: Option<u32>, outbox: &mut Outbox) {

@@ -11,16 +11,16 @@ struct Bench {
     worker: Worker,
     now: Duration,
     token_time: Duration,
+    /// A step computes a multiple of this many tokens of a prompt.
+    alignment: u32,
     limit: Option<u32>,
     streams: Vec<Job>,
     prompts: BTreeMap<Job, Chunk>,
-    /// How many tokens of each prompt it has computed.
-    computed: BTreeMap<BlockHash, u32>,
     replies: Vec<Reply>,
 }
 
 struct Chunk {
-    salt: BlockHash,
+    done: u32,
     length: u32,
     allowed: u32,
 }
@@ -31,17 +31,15 @@ impl Bench {
             Worker::new(Stages { role, is_elastic: true }, Some(ItlObjective(OBJECTIVE)));
         worker.call(NOW, GATEWAY, Call::Hello(NodeId(1)));
         worker.engine_found(engine(256));
-        let (prompts, computed) = (BTreeMap::new(), BTreeMap::new());
-        let (streams, replies) = (Vec::new(), Vec::new());
         Self {
             worker,
             now: NOW,
             token_time: ms(1),
+            alignment: 1,
             limit: None,
-            streams,
-            prompts,
-            computed,
-            replies,
+            streams: Vec::new(),
+            prompts: BTreeMap::new(),
+            replies: Vec::new(),
         }
     }
 
@@ -72,12 +70,9 @@ impl Bench {
         for action in actions(&mut self.worker) {
             match action {
                 Action::Reply(_, reply) => self.replies.push(reply),
-                Action::Order(Order::Start(
-                    job,
-                    Request::Prefill { tokens, salt, first_chunk, .. },
-                )) => {
+                Action::Order(Order::Start(job, Request::Prefill { tokens, first_chunk, .. })) => {
                     let (length, allowed) = (tokens.len() as u32, first_chunk.unwrap_or(u32::MAX));
-                    self.prompts.insert(job, Chunk { salt, length, allowed });
+                    self.prompts.insert(job, Chunk { done: 0, length, allowed });
                 }
                 Action::Order(Order::Start(job, _)) => self.streams.push(job),
                 Action::Order(Order::Advance(job, tokens)) => {
@@ -98,16 +93,13 @@ impl Bench {
         let token = |&job| (job, Event::Tokens(vec![TokenId(7)], None));
         let mut events = Vec::from_iter(self.streams.iter().map(token));
         let mut time = ms(40 + 10 * events.len() as u64);
-        self.prompts.retain(|&job, Chunk { salt, length, allowed }| {
-            let done = self.computed.entry(*salt).or_default();
-            let tokens = (*length - *done).min(*allowed).min(self.limit.unwrap_or(u32::MAX));
+        self.prompts.retain(|&job, Chunk { done, length, allowed }| {
+            let tokens = (*length).min(*allowed).min(self.limit.unwrap_or(u32::MAX));
+            let tokens = tokens.next_multiple_of(self.alignment).min(*length - *done);
             (*done, *allowed, time) =
-                (*done + tokens, *allowed - tokens, time + self.token_time * tokens);
+                (*done + tokens, allowed.saturating_sub(tokens), time + self.token_time * tokens);
             if done == length {
-                events.push((
-                    job,
-                    Event::Staged { cached_tokens: *done - tokens, handle: "{}".into() },
-                ));
+                events.push((job, Event::Staged { cached_tokens: 0, handle: "{}".into() }));
             } else if *allowed == 0 && tokens > 0 {
                 events.push((job, Event::Computed { tokens: *done, cached_tokens: 0 }));
             }
@@ -136,6 +128,12 @@ impl Bench {
             !self.replies.iter().any(|it| matches!(it, Reply::Harmed(_) | Reply::Failed { .. }))
         );
         steps
+    }
+
+    fn has_preempted(&self, stream: u8) -> bool {
+        let wanted = AttemptId(stream.into());
+        let is_it = |it: &Reply| matches!(it, Reply::Failed { attempt, failure: Failure::Preempted } if *attempt == wanted);
+        self.replies.iter().any(is_it)
     }
 
     fn load(&self) -> Load {
@@ -213,7 +211,7 @@ fn a_lender_forecasts_and_reports_the_pace_that_it_has() {
     assert_eq!(bench.refusal(Call::Prefill(order(9, 1000, 2500))), None);
     let Load { queue_time, streams, .. } = bench.load();
     let took = bench.steps_until_staged().iter().sum::<Duration>();
-    assert!(streams == 2 && queue_time.abs_diff(took) < took / 8, "{queue_time:?}, {took:?}");
+    assert!(streams == 2 && (took..took * 5 / 4).contains(&queue_time), "{queue_time:?}, {took:?}");
 }
 
 #[test]
@@ -242,8 +240,12 @@ fn streams_that_join_a_lender_make_its_prompt_late_by_little_more_than_a_second(
 fn no_new_stream_is_taken_while_a_prompt_needs_over_half_of_the_time() {
     for (limit_ms, refusal) in [(3000, Some(Refusal::Busy)), (5000, None)] {
         let mut bench = Bench::new(Role::Prefill);
-        let limit =
-            FirstTokenLimit { due_in: ms(limit_ms), may_overrun: false, may_give_way: None };
+        let limit = FirstTokenLimit {
+            due_in: ms(limit_ms),
+            may_overrun: false,
+            may_give_way: None,
+            may_wait: None,
+        };
         assert_eq!(
             bench.refusal(Call::Prefill(Prefill { limit: Some(limit), ..order(9, 2000, 2500) })),
             None
@@ -296,4 +298,68 @@ fn an_engine_that_makes_tokens_has_not_hung_though_a_prompt_gets_nowhere() {
     bench.replies.clear();
     (0..4).for_each(|_| _ = bench.step());
     assert!(!bench.replies.iter().any(|it| matches!(it, Reply::Progress { .. })));
+}
+
+#[test]
+fn a_batch_stream_gives_its_blocks_to_an_interactive_prompt_only() {
+    let mut bench = Bench::new(Role::Decode);
+    let Call::Reserve(usual) = long_stream(1, 6000) else { unreachable!() };
+    bench.begin(1, Call::Reserve(Reserve { class: Some(Class::Batch), ..usual }));
+    bench.step();
+    let batch = Prefill { class: Some(Class::Batch), ..order(8, 4000, 20_000) };
+    assert_eq!(bench.refusal(Call::Prefill(batch)), Some(Refusal::NoRoom));
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 4000, 20_000))), None);
+    assert!(bench.streams.is_empty() && bench.has_preempted(1));
+}
+
+#[test]
+fn the_last_workers_prompt_has_the_blocks_that_its_stream_was_given() {
+    let mut bench = Bench::new(Role::Decode);
+    (0..4).for_each(|it| bench.begin(it, long_stream(it, 2000)));
+    bench.step();
+    let Call::Reserve(usual) = reserve(9, 1) else { unreachable!() };
+    assert_eq!(bench.refusal(Call::Reserve(Reserve { tokens: 3000, ..usual })), None);
+    assert_eq!(bench.refusal(Call::Prefill(order(8, 3000, 20_000))), Some(Refusal::NoRoom));
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 3000, 20_000))), None);
+    assert!(bench.streams.len() == 3 && (0..4).any(|it| bench.has_preempted(it)));
+}
+
+#[test]
+fn a_suspect_begins_beside_no_request_of_the_other_stage() {
+    let suspect = || Call::Prefill(Prefill { is_suspect: true, ..order(9, 100, 9000) });
+    let mut bench = Bench::new(Role::Decode);
+    bench.begin(1, reserve(1, 0));
+    assert_eq!(bench.refusal(suspect()), Some(Refusal::Busy));
+    bench.step();
+    assert_eq!([suspect(), reserve(2, 0)].map(|it| bench.refusal(it)), [None, Some(Refusal::Busy)]);
+    bench.steps_until_staged();
+
+    let Call::Pull { attempt, prompt, log, handle, .. } = pull(2, &[]) else { unreachable!() };
+    let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: true };
+    let calls = [Call::Prefill(order(8, 100, 9000)), reserve(2, 0), pull];
+    assert_eq!(calls.map(|it| bench.refusal(it)), [None; 3]);
+    assert_eq!(
+        (bench.refusal(Call::Prefill(order(7, 100, 9000))), bench.streams.len()),
+        (Some(Refusal::Busy), 1)
+    );
+    bench.steps_until_staged();
+    (0..2).for_each(|_| _ = bench.step());
+    assert_eq!(bench.streams.len(), 2);
+}
+
+#[test]
+fn an_engine_that_computes_only_whole_blocks_is_lent_only_some_steps() {
+    let mut bench = Bench::streaming(2);
+    bench.alignment = 200;
+    let steps = bench.compute(order(9, 4000, 20_000));
+    assert!(mean(&steps) < OBJECTIVE * 11 / 10, "{steps:?}");
+}
+
+#[test]
+fn a_worker_whose_steps_are_still_quick_counts_the_streams_that_slower_ones_would_keep() {
+    let share = Bench::streaming(2).load().decode_share;
+    assert!(
+        (0.45..0.5).contains(&share),
+        "two of eight streams, at half of the objective: {share}"
+    );
 }
