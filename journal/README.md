@@ -130,6 +130,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 - [Baton writes its own rules, and llguidance matches them](llguidance.md)
 - [Four known issues that no parser can fix](what-no-parser-can-tell.md)
+- [A model's mistakes, and six more families](mistakes-and-families.md)
 - [Every format, tried again](every-format-tried-again.md)
 
 ### Operating

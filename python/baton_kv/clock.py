@@ -4,6 +4,8 @@ from contextvars import ContextVar
 from datetime import datetime, timedelta
 from typing import Any
 
+from .hooks import find
+
 # Times are local and have no zone, as a template's own are. So any renderer reads one alike.
 EPOCH = datetime(1970, 1, 1)
 MICROSECOND = timedelta(microseconds=1)
@@ -31,8 +33,19 @@ CLOCK: ContextVar[Clock | None] = ContextVar("clock", default=None)
 
 def lend_clock(renderer: Any) -> None:
     """Has the renderer's templates read the clock of the render under way."""
+    from vllm import envs
+    from vllm.entrypoints.openai.parser import harmony_utils
     from vllm.renderers.hf import HfRenderer
 
+    # gpt-oss has code in place of a template.
+    system_message = find(harmony_utils, "get_system_message", "start_date")
+
+    def system_message_with_clock(*arguments: Any, **named: Any) -> Any:
+        if (clock := CLOCK.get()) and not envs.VLLM_SYSTEM_START_DATE:
+            named["start_date"] = clock.strftime_now("%Y-%m-%d")
+        return system_message(*arguments, **named)
+
+    harmony_utils.get_system_message = system_message_with_clock
     if not isinstance(renderer, HfRenderer):
         return
     apply = renderer._apply_chat_template_async

@@ -5,7 +5,7 @@ too late.
 """
 
 from collections.abc import Iterable, Sequence
-from itertools import groupby
+from itertools import groupby, takewhile
 from typing import Any, NamedTuple
 
 from ._matcher import searching
@@ -30,6 +30,12 @@ class Part(NamedTuple):
 
 
 Parts = list[Part]
+
+
+def _is_optional_and_closed(it: Format) -> bool:
+    """Whether it is optional, and ends with a fixed text, as Harmony's messages do."""
+    inner = it["content"].get("elements", []) if it.get("type") == "optional" else []
+    return bool(inner) and inner[-1].get("type") == "const_string"
 
 
 class Tags:
@@ -65,6 +71,12 @@ class Tags:
                 for each, following in zip(it["elements"], elements[1:], strict=False):
                     if each.get("type") in FREE_TEXTS and not all(n.is_regular for n in following):
                         raise ValueError("free text cannot be enforced here. Give it a tag")
+                # The lexer would stay in an optional start for as long as what follows begins alike.
+                count = len([*takewhile(_is_optional_and_closed, it["elements"])])
+                if count < len(elements) and not all(n.is_regular for n in elements[count][:1]):
+                    for index, each in enumerate(it["elements"][:count]):
+                        part = Part(self.body(each["content"]), is_regular=False)
+                        elements[index] = self._repeated([part], 0, 1)
                 return [part for parts in elements for part in parts]
             case "or":
                 return self._either(self._parts(each, ends) for each in it["elements"])
@@ -111,7 +123,7 @@ class Tags:
         def text_or_token(mark: str | Format) -> Parts:
             return [Part(literal(mark))] if isinstance(mark, str) else self._parts(mark, [])
 
-        content = self._parts(it["content"], [end for end in ends if isinstance(end, str)])
+        content = self._parts(it["content"], [end for end in ends if end and isinstance(end, str)])
         begin = text_or_token(begin.removeprefix(said) if said else begin)
         return [*begin, *content, *self._either(map(text_or_token, ends))]
 

@@ -30,6 +30,7 @@ LONGEST_FILES = [
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--stock-vllm", action="store_true", help="leave async scheduling off")
+    parser.addoption("--all-families", action="store_true", help="start a fleet for each format")
 
 
 def pytest_configure(config: pytest.Config) -> None:

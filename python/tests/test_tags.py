@@ -41,6 +41,7 @@ FORMATS = [
     between("a", TRIGGERED, "b"),
     *({"type": "tags_with_separator", "tags": CALLS, "separator": "a"} | it for it in OPTIONS),
     *({"type": "dispatch", "rules": [["<", text("a")]], "loop": it} for it in (True, False)),
+    between("<", ANY, [">", ""]),
     between({"type": "token", "token": ord("<")}, NUMBER, ">"),
 ]
 PIECES = [*"<>ab1", "<a1>", "<b1>"]
@@ -62,6 +63,13 @@ def by_xgrammar(whole):
 def test_a_format_allows_the_texts_that_xgrammar_allows(format):
     ours, theirs = (set(filter(it(tag(format)), TEXTS)) for it in (judge_of_tag, by_xgrammar))
     assert ours == theirs and ours
+
+
+def test_what_follows_optional_messages_may_begin_as_they_do():
+    message = {"type": "sequence", "elements": [between("<ab", ANY, ">"), text("1")]}
+    elements = [*[{"type": "optional", "content": message}] * 2, {"type": "or", "elements": CALLS}]
+    allows = judge_of_tag(tag({"type": "sequence", "elements": elements}))
+    assert [allows("<abc>1" * it + "<a1>") for it in range(4)] == [True, True, True, False]
 
 
 def test_the_older_form_of_a_tag_is_read_too():

@@ -181,7 +181,9 @@ impl Cataloguer {
 async fn meet_one_of(servers: Vec<Server>, card: &ModelCard) -> Option<Vllm> {
     for (place, server) in servers.iter().enumerate() {
         let met = timeout(DESCRIPTION_WAIT_MAX, Vllm::try_to_meet(vec![server.clone()])).await;
-        if let Ok(Some(Ok(vllm))) = met
+        if let Ok(Some(Err(why))) = &met {
+            tracing::error!(vllm = %server, "{why}");
+        } else if let Ok(Some(Ok(vllm))) = met
             && card.vocabularies.contains(&*vllm.identity)
         {
             vllm.set_servers(rotated(servers, place));

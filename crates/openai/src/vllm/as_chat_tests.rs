@@ -140,6 +140,9 @@ fn every_kind_of_a_responses_tool_is_a_function_or_is_left_out() {
             (names, &told_choice)
         );
     }
+    let long = json!([{"type": "namespace", "name": "n".repeat(129), "tools": [function("f")]}]);
+    let error = told(RESPONSES, &greeting(json!({"tools": long}))).unwrap_err();
+    assert!(error.message.contains("may have 128 bytes"), "{}", error.message);
     let input = json!([
         {"type": "custom_tool_call", "call_id": "1", "name": "patch", "input": "a\n"},
         {"type": "custom_tool_call_output", "call_id": "1", "output": "Done"},

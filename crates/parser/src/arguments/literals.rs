@@ -39,6 +39,10 @@ impl LiteralReader {
             Match::No if target.call.arguments.expects_name() && !"\"'}".contains(first) => {
                 match text.begins_with(name) {
                     _ if text.padding() > 0 => return Ok(Some(text.padding())),
+                    // Such a name may be the rest of a value that has no quotes.
+                    Match::Yes { name, .. } if name.contains([',', '{', '}', '[', ']']) => {
+                        return Err(Error::misshapen());
+                    }
                     Match::Yes { length, name } => {
                         target.call.begin_value(Some(name.trim_end()), target.pieces)?;
                         return Ok(Some(length));

@@ -372,6 +372,7 @@ fn what_is_not_quite_a_call_comes_as_it_was_written() {
         ("llama3_json", r#"{"name": "w", "parameters": {}}; so"#.into(), "[w {}]; so"),
         ("pythonic", "Try [w(x=1)]".into(), "Try [w(x=1)]"),
         ("pythonic", "[str(x) for x in y]".into(), "[str(x) for x in y]"),
+        ("gemma4", "<|tool_call>call:w{x:1,000,y:2}<tool_call|>".into(), r#"[w {"x": 1,?"#),
         ("pythonic", "[w(x=y)]".into(), r#"[w {"x": y?"#),
         (
             "gemma4",

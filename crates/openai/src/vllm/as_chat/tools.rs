@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use baton_parser::ToolKind;
 use serde::Deserialize;
+use serde::de::Error;
 use serde_json::Result;
 use serde_json::value::RawValue;
 
@@ -11,6 +12,9 @@ use super::{Body, Function, is_string, read};
 
 /// Those of a `custom` tool.
 const PARAMETERS: &str = r#"{"type": "object", "properties": {"input": {"type": "string", "description": "The freeform text payload for this tool."}}, "required": ["input"], "additionalProperties": false}"#;
+
+/// Each of its tools repeats it.
+const NAMESPACE_BYTES_MAX: usize = 128;
 
 /// The fields of every type of tool and of `tool_choice`, but for a function's own.
 #[derive(Default, Deserialize)]
@@ -65,6 +69,11 @@ fn add(
     body: &mut Body,
 ) -> Result<()> {
     let Entry { r#type, name, tools, .. } = read(tool)?;
+    if !tools.is_empty() && name.len() > NAMESPACE_BYTES_MAX {
+        return Err(Error::custom(format!(
+            "a namespace's name may have {NAMESPACE_BYTES_MAX} bytes"
+        )));
+    }
     let is_custom = r#type == "custom";
     if is_custom || r#type == "function" {
         let mut function = Function { name: flat_name(namespace, &name), ..read(tool)? };
