@@ -115,6 +115,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Tokenizing only a new turn](tokenizing-only-a-new-turn.md)
 - [Three dialects, one chat](three-dialects-one-chat.md)
+- [Every field, as plain vLLM has it](every-field-of-vllm.md)
 - [Log-probabilities, several choices, and held text](logprobs-and-choices.md)
 - [Types that a schema shows indirectly, and calls that are cut off](schemas-and-cut-off-calls.md)
 - [Each route beside one plain vLLM](routes-beside-vllm.md)

@@ -471,3 +471,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A killed `baton up` left a directory in /dev/shm](a-killed-up-left-a-directory.md)
 - [A reader that is a minute behind its socket](a-reader-behind-its-socket.md)
 - [One unescaped quote ended an agent's run](a-broken-call-ended-the-run.md)
+- [An answer with no `max_tokens` stopped at 4,096 tokens](no-max-tokens-stopped-at-4096.md)

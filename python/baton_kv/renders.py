@@ -65,6 +65,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             banned = _last_tokens(words, renderer.renderer.get_tokenizer())
         if request.get("min_tokens"):
             banned |= special_ids(renderer.renderer.get_tokenizer())
+            banned |= set(request.get("stop_token_ids", ()))
         # With no token left, vLLM would write token 0.
         if (allowed := request.get(field := "allowed_token_ids")) and banned.issuperset(allowed):
             raise Unfit("`bad_words` or `min_tokens` may forbid all of them")

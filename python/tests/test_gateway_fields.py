@@ -3,24 +3,29 @@
 import json
 import re
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, get_args
 
 import httpx
+import parity
 import pytest
 from clients import Json
 from fleet import HTTP, MODEL, Metrics, Vllm, wait_until
 from gateway import CITY, Fleet, behind_gateways, engine
+from parity import CHAT, COMPLETIONS, HI, MESSAGES, RESPONSES, Case
 from transformers import AutoTokenizer
 
-CHAT, COMPLETIONS, RESPONSES = "/v1/chat/completions", "/v1/completions", "/v1/responses"
-MESSAGES = "/v1/messages"
-HI = [{"role": "user", "content": "Hi"}]
+DOCS = Path(__file__).parents[2] / "docs" / "request-fields.md"
 PROMPTS: dict[str, Json] = {
     CHAT: {"messages": HI, "max_tokens": 8},
     COMPLETIONS: {"prompt": "Once upon", "max_tokens": 8},
     RESPONSES: {"input": "Hi", "max_output_tokens": 8},
 }
+# These do nothing to an answer at vLLM's own routes.
+IDLE = {"request_id", "session_id", "stream_interval", "length_penalty", "return_token_offsets"}
+IDLE |= {"mm_payload", "return_mm_kwargs", "routed_experts_prompt_start"}
+IDLE |= {"spaces_between_special_tokens"}
 OVERFLOW = {"type": "string", "pattern": "(" * 100_000 + "a" + ")" * 100_000}
 
 
@@ -78,6 +83,64 @@ def tool(parameters: Json) -> Json:
     return {"tools": [{"type": "function", "function": function}]}
 
 
+def test_an_answer_differs_from_plain_vllms_only_as_listed(fleet: Fleet, plain: Vllm) -> None:
+    def unlisted(case: Case) -> list[object]:
+        found = parity.differences(*(parity.ask(it, case) for it in urls))
+        left = {path: it for path, it in found.items() if not parity.is_listed(case, path, it[1])}
+        return [(case.route, str(case.fields)[:200], left)] if left else []
+
+    urls = fleet.gateways[0].api, plain.url
+    with ThreadPoolExecutor(4) as pool:
+        found = [it for found in pool.map(unlisted, parity.SERVED) for it in found]
+    assert not found, "\n".join(map(str, found))
+
+
+def test_each_route_and_field_of_vllms_is_compared_or_refused(fleet: Fleet, plain: Vllm) -> None:
+    description = HTTP.get(f"{plain.url}/openapi.json").json()
+    routes = {it.route for it in parity.SERVED}
+    assert description["paths"].keys() - routes - {"/health"} <= set(parity.OTHER_ROUTES)
+    for route, body in parity.BODIES.items():
+        models = re.findall(
+            r"schemas/(\w+)", json.dumps(description["paths"][route]["post"]["requestBody"])
+        )
+        known = {
+            name for it in models for name in description["components"]["schemas"][it]["properties"]
+        }
+        sent = {
+            name for it in parity.SERVED if it.route == route for name in body | (it.fields or {})
+        }
+        assert len(known) > 1 and not known - sent - parity.REFUSED.keys(), route
+        for name in known - sent:
+            fields = {name: parity.REFUSED[name]} | (
+                {"messages": HI} if route == "/tokenize" else {}
+            )
+            response = parity.ask(fleet.gateways[0].api, Case(route, fields))
+            assert (response.status_code, response.json()["error"]["param"]) == (400, name), route
+
+
+def test_the_docs_list_each_difference_from_vllm() -> None:
+    paths = [it for names in parity.DIFFERENCES.values() for it in names]
+    names = [it.split(".")[-1] for it in paths] + [*parity.REFUSED, *parity.OTHER_ROUTES]
+    listed = DOCS.read_text().partition("## Differences from vLLM")[2]
+    assert not [it for it in names if f"`{it}`" not in listed]
+
+
+def test_a_prompts_scores_are_the_same_in_a_retry_and_tell_another_tenant_nothing(
+    fleet: Fleet,
+) -> None:
+    def ask(tenant: str, id: str) -> Json:
+        headers = {"Authorization": f"Bearer {tenant}", "X-Request-Id": id}
+        return dict(HTTP.post(url, json=body, headers=headers).raise_for_status().json())
+
+    url, body = fleet.gateways[0].api + COMPLETIONS, {"prompt": "c " * 70, "prompt_logprobs": 1}
+    first = ask("a", "scores")
+    with fleet.engines[1].frozen():
+        assert ask("a", "scores")["choices"] == first["choices"]
+    for other in ask("b", "scores"), ask("a", "other"):
+        assert other["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+        assert len(other["choices"][0]["prompt_logprobs"]) == other["usage"]["prompt_tokens"]
+
+
 def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
     """A route, one of vLLM's models, what puts that in a body, and the fields that need no listing.
 
@@ -94,7 +157,7 @@ def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
     # From 0.33 on, that is a package.
     messages = chat_utils.types if hasattr(chat_utils, "__path__") else chat_utils
     message = messages.CustomChatCompletionMessageParam
-    own = {"model", "stream", "stop", "cache_salt", "user"}
+    own = {"model", "stream", "stop", "cache_salt", "user"} | IDLE
     idle = {"metadata", "store", "service_tier", "prompt_cache_key"}
     idle |= {"max_tool_calls"}
     idle |= {"prompt_cache_options", "prompt_cache_retention", "safety_identifier"}
@@ -159,7 +222,7 @@ def test_each_variable_that_a_parser_reads_is_passed_on() -> None:
 def test_the_gateway_reads_each_field_that_vllms_anthropic_route_knows(fleet: Fleet) -> None:
     from vllm.entrypoints.anthropic.protocol import AnthropicMessagesRequest
 
-    for name in names_in(AnthropicMessagesRequest) - {"metadata"}:
+    for name in names_in(AnthropicMessagesRequest) - {"metadata"} - IDLE:
         response = HTTP.post(
             fleet.gateways[0].api + MESSAGES, json=PROMPTS[CHAT] | {name: [[None]]}
         )

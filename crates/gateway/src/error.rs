@@ -107,8 +107,8 @@ impl Error {
         .because("This gateway cannot write its usage log. Retry through another.");
     pub(crate) const NO_WORKERS: Self = Code::Unavailable
         .because("No prefill or no decode node of this model is working. Try again later.");
-    pub const NO_SUCH_MODEL: Self =
-        Code::ModelNotFound.because("No worker serves that model. GET /v1/models lists them.");
+    pub const NO_SUCH_MODEL: Self = Code::ModelNotFound
+        .because("That model does not exist, or no worker serves it. GET /v1/models lists them.");
     pub const NO_FIRST_TOKEN: Self =
         Code::Unavailable.because("No token came in time. Retry the request.");
     pub(crate) const UNCOMMITTED: Self = Code::Unavailable

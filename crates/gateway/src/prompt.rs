@@ -67,7 +67,7 @@ impl Prompt {
     }
 
     /// The time that its chat template was given, if that asked for one.
-    pub(crate) fn rendered_at(&self) -> Option<LocalTime> {
+    pub fn rendered_at(&self) -> Option<LocalTime> {
         self.rendered_at
     }
 

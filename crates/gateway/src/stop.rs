@@ -20,6 +20,9 @@ pub struct StopMatcher {
     matched: Box<[u16]>,
     /// The latest token's.
     text: Vec<u8>,
+    /// None of an answer's first `min_tokens` completes a match. So many of them are still to come.
+    min_tokens: usize,
+    tokens_to_pass: usize,
 }
 
 struct Pattern {
@@ -41,7 +44,23 @@ impl StopMatcher {
     /// Each string has from 1 to 65,535 bytes.
     pub fn new(vocabulary: Arc<dyn Vocabulary>, strings: &[String]) -> Self {
         let patterns = strings.iter().map(|string| Pattern::new(string.as_bytes())).collect();
-        Self { vocabulary, patterns, matched: vec![0; strings.len()].into(), text: Vec::new() }
+        let matched = vec![0; strings.len()].into();
+        Self { vocabulary, patterns, matched, text: Vec::new(), min_tokens: 0, tokens_to_pass: 0 }
+    }
+
+    pub fn with_min_tokens(self, min_tokens: usize) -> Self {
+        Self { min_tokens, tokens_to_pass: min_tokens, ..self }
+    }
+
+    /// Its first token comes after so many, which end in no part of a match.
+    pub fn after(self, tokens: usize) -> Self {
+        Self { tokens_to_pass: self.min_tokens.saturating_sub(tokens), ..self }
+    }
+
+    /// The length of the shortest string that `text` begins with.
+    pub fn match_length(&self, text: &[u8]) -> usize {
+        let matches = self.patterns.iter().filter(|it| text.starts_with(&it.bytes));
+        matches.map(|it| it.bytes.len()).min().unwrap_or(0)
     }
 
     pub(crate) fn strings(&self) -> usize {
@@ -62,6 +81,7 @@ impl StopMatcher {
         });
         self.matched.fill(0);
         tokens[start.unwrap_or(0)..].iter().for_each(|&token| _ = self.push(token));
+        self.tokens_to_pass = self.min_tokens.saturating_sub(tokens.len());
     }
 
     /// The string whose match the last of `tokens` completes. Those before it hold no match.
@@ -69,10 +89,14 @@ impl StopMatcher {
         let (&last, before) = tokens.split_last()?;
         let mut matcher = self.clone();
         matcher.restart_after(before);
-        let (lengths, _) = (matcher.matched.clone(), matcher.push(last));
+        let (lengths, (_, Tail::Match(_))) = (matcher.matched.clone(), matcher.push(last)) else {
+            return None;
+        };
         let matches = self.patterns.iter().zip(lengths).filter_map(|(pattern, length)| {
             let text = [&pattern.bytes[..usize::from(length)], &matcher.text].concat();
-            let start = memmem::find(&text, &pattern.bytes)?;
+            // A match that an earlier token completed was passed over.
+            let passed = usize::from(usize::from(length) == pattern.bytes.len());
+            let start = passed + memmem::find(&text[passed..], &pattern.bytes)?;
             Some((start as isize - length as isize, &pattern.bytes))
         });
         matches.min().map(|(_, bytes)| String::from_utf8_lossy(bytes).into())
@@ -81,7 +105,8 @@ impl StopMatcher {
     /// Pushes `tokens`, and returns which of them completes the first match.
     pub(crate) fn find(&mut self, tokens: &[TokenId]) -> Option<usize> {
         // Until then, a match may have begun in earlier tokens.
-        let overlap = if tokens.len() > STEPPED_TOKENS_MAX { self.longest() } else { usize::MAX };
+        let is_long = tokens.len() > STEPPED_TOKENS_MAX && self.tokens_to_pass == 0;
+        let overlap = if is_long { self.longest() } else { usize::MAX };
         let mut bytes = 0;
         for (index, &token) in tokens.iter().enumerate() {
             match self.push(token) {
@@ -105,6 +130,7 @@ impl StopMatcher {
         let end_of = |it: &Pattern| Some(memmem::find(&text, &it.bytes)? + it.bytes.len());
         let Some(first) = self.patterns.iter().filter_map(end_of).min() else {
             self.restart_after(tokens);
+            self.tokens_to_pass = 0;
             return None;
         };
         Some(ends.partition_point(|&end| end < first))
@@ -128,6 +154,8 @@ impl StopMatcher {
             }
             partial = partial.max(usize::from(*matched));
         }
+        let whole = whole.filter(|_| self.tokens_to_pass == 0);
+        self.tokens_to_pass = self.tokens_to_pass.saturating_sub(1);
         (&self.text, whole.map_or(Tail::Partial(partial), Tail::Match))
     }
 }
@@ -170,6 +198,19 @@ mod tests {
     impl Vocabulary for Letters {
         fn decode(&self, TokenId(bits): TokenId, bytes: &mut Vec<u8>) {
             bytes.extend((0..bits % 4).map(|index| b'a' + (bits >> (2 + index) & 1) as u8));
+        }
+    }
+
+    #[test]
+    fn no_match_ends_an_answer_before_its_min_tokens() {
+        let (a, b) = (TokenId(1), TokenId(5));
+        let tokens = [[a, b, b, a, b].as_slice(), &[a; 300], &[b]].concat();
+        for (min_tokens, last) in [(0, 1), (1, 1), (2, 4), (5, 305)] {
+            let matcher = StopMatcher::new(Arc::new(Letters), &["ab".into()]);
+            let matcher = matcher.with_min_tokens(min_tokens);
+            assert_eq!(matcher.clone().find(&tokens), Some(last));
+            assert_eq!(matcher.string_ending(&tokens[..=last]).as_deref(), Some("ab"));
+            assert_eq!(matcher.string_ending(&tokens[..2]).is_some(), last == 1);
         }
     }
 

@@ -81,7 +81,7 @@ async def dialects(record, fleet, v, seed, profile):
     await wire.fetch(p.a, "POST", CHAT, {"x-request-id": "both"}, both)
     for route in COMPLETIONS, RESPONSES:
         await p.refused("retries", f"a known ID and body at {route}", "conflict", both, {"x-request-id": "both"}, path=route)
-    for bad in "", " ", [], [[]], ["a", "b"], [-1], [2**32], [1.5], None, [0] * 262_144:
+    for bad in "", " ", [], [[]], ["a", ""], ["a"] * 129, [-1], [2**32], [1.5], None, [0] * 262_144:
         await p.refused("requests", f"the prompt {str(bad)[:20]}", "invalid_request", {"prompt": bad}, path=COMPLETIONS)
     for bad in {"previous_response_id": "x"}, {"background": True}, {"tools": [{"type": "function"}]}, {"input": []}:
         await p.refused("requests", f"{bad}", "invalid_request", {"input": "a", **bad}, path=RESPONSES)

@@ -58,6 +58,8 @@ struct Work {
     is_promised: bool,
     random: u64,
     logprobs_per_token: usize,
+    /// Of a prefill: how many log-probabilities each of the prompt's tokens is to have.
+    scores: Option<usize>,
 }
 
 /// A hash of a sequence of tokens.
@@ -153,6 +155,7 @@ impl Vllm {
             is_promised: false,
             random: seed.unwrap_or(chance),
             logprobs_per_token: params["logprobs"].as_u64().unwrap_or(0) as usize,
+            scores: params["prompt_logprobs"].as_u64().map(|it| it as usize + 1),
         };
         self.jobs.insert(job, work);
     }
@@ -194,6 +197,7 @@ impl Vllm {
                  is_promised,
                  random,
                  logprobs_per_token,
+                 scores,
              }| {
                 let Some(left) = tokens_left else {
                     if self.has_tier && !mem::replace(is_promised, true) {
@@ -217,6 +221,11 @@ impl Vllm {
                         return true;
                     }
                     self.prompts_staged += 1;
+                    if let Some(each) = *scores {
+                        // No two prefills give the same.
+                        let ranks = vec![TokenId(*random as u32); tokens.len() - 1];
+                        worker.handle(now, job, Event::Scored(logprobs_of(&ranks, each)));
+                    }
                     worker.handle(now, job, Event::Staged { cached_tokens, handle: "{}".into() });
                     return false;
                 };

@@ -126,7 +126,7 @@ class Client(unittest.TestCase):
             self.assertEqual(raised.exception.code, "cancelled")
 
     def test_what_is_empty_or_not_built_is_refused(self):
-        prompts = ({"prompt": it} for it in ("", " ", [], [[]], ["a", "b"], [-1], [2**32], [1, "a"], None))
+        prompts = ({"prompt": it} for it in ("", " ", [], [[]], ["a", ""], ["a"] * 129, [-1], [2**32], [1, "a"], None))
         for options in *prompts, {"echo": True}, {"logprobs": 0}, {"best_of": 2}, {"suffix": "a"}, {"n": 2}:
             self.assertRaises(openai.BadRequestError, complete, **options)
         for options in (

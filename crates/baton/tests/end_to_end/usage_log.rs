@@ -317,6 +317,38 @@ fn a_whole_answer_that_a_cancel_cuts_off_is_not_billed() {
 }
 
 #[test]
+fn a_list_of_prompts_is_answered_and_billed_as_each_would_be_alone() {
+    let logs = Logs::new();
+    let fleet = start(&format!("--decode 1 {}", logs.flag()));
+    let ask = |id: &str, prompt: Value| {
+        let (headers, body) =
+            (Chat::new(1, 1).header("x-request-id", id).headers, json!({"prompt": prompt}));
+        gateway(&fleet, 0)
+            .request("POST", "/v1/completions", &headers, body.to_string())
+            .reply()
+            .json()
+    };
+    let prompts = [json!("a ".repeat(100)), json!("b ".repeat(50)), json!("c")];
+    let alone = [0, 1, 2].map(|index| ask(&index.to_string(), prompts[index].clone()));
+    let [list, retry] = [(); 2].map(|()| ask("list", json!(prompts)));
+    assert_eq!((&list["choices"], &list["usage"]), (&retry["choices"], &retry["usage"]));
+    for (index, one) in alone.iter().enumerate() {
+        assert_eq!(list["choices"][index]["text"], one["choices"][0]["text"]);
+    }
+    let count = |answer: &Value, name: &str| answer["usage"][name].as_u64().unwrap();
+    logs.wait_for_ends(5);
+    for name in ["prompt_tokens", "completion_tokens"] {
+        assert_eq!(count(&list, name), alone.iter().map(|it| count(it, name)).sum::<u64>());
+    }
+    let [prompt, answer] = ["prompt_tokens", "completion_tokens"].map(|it| count(&list, it));
+    for (name, tokens) in [("prompt", 2 * prompt), ("answer", 3 * answer), ("replayed", answer)] {
+        assert_eq!(logs.total()[format!("{name}_tokens")], tokens, "{name}");
+    }
+    let cached = &list["usage"]["prompt_tokens_details"]["cached_tokens"];
+    assert!(cached.as_u64() > Some(100) && logs.total()["cached_tokens"] == *cached, "{cached}");
+}
+
+#[test]
 fn what_waits_for_an_http2_window_is_not_billed_and_a_reset_ends_its_line_at_once() {
     let logs = Logs::new();
     let fleet = start(&format!("--decode 1 {}", logs.flag()));

@@ -1,10 +1,11 @@
 //! Log-probabilities in each dialect that has them.
 
+use baton_protocol::TokenId;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
 use super::parsing_tests::{CALL, Case};
-use crate::dialect::Framing;
+use crate::dialect::{Extras, Framing};
 
 const CHAT: usize = 0;
 const COMPLETIONS: usize = 1;
@@ -50,6 +51,38 @@ proptest! {
             prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
         }
     }
+}
+
+proptest! {
+    #[test]
+    fn a_prompt_is_echoed_and_each_id_is_given_once_wherever_a_client_resumes(
+        lengths in prop::collection::vec(1..5_usize, 1..9),
+        batch in 1..9_usize,
+    ) {
+        let mut case = case(COMPLETIONS, "So 🦀 <|end|>é", &lengths);
+        let (prompt, echo) = (vec![TokenId(0), TokenId(2)], "</think><|end|>".into());
+        case.extras = Extras { prompt, echo, scores: Some(0), lists_prompt: true, has_ids: true, ..Extras::default() };
+        let (events, choice) = (case.events(None, batch), &whole(&case)["choices"][0]);
+        prop_assert_eq!(&choice["text"], "</think><|end|>So 🦀 é");
+        prop_assert_eq!(&choice["token_ids"], &json!(case.log));
+        let score = json!({"2": {"logprob": -9.0, "rank": 3, "decoded_token": "<|end|>"}});
+        prop_assert_eq!(&choice["prompt_logprobs"], &json!([null, score]));
+        let values = choice["logprobs"]["token_logprobs"].as_array().unwrap();
+        prop_assert_eq!(json!(values[..4]), json!([null, -9.0, 0.0, -1.0]));
+        for list in ["/token_ids", "/prompt_token_ids", "/logprobs/text_offset", "/logprobs/top_logprobs"] {
+            prop_assert_eq!(&items(&events, &format!("/choices/0{list}")), choice.pointer(list).unwrap());
+        }
+        for (index, event) in events.iter().enumerate() {
+            let place = event["event_id"].as_str().unwrap().parse().unwrap();
+            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
+        }
+    }
+}
+
+#[test]
+fn a_chat_counts_the_tokens_of_its_reasoning() {
+    let usage = &whole(&case(CHAT, "Hm.</think>So", &[1]))["usage"];
+    assert_eq!(usage["completion_tokens_details"]["reasoning_tokens"], 3);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! that has no text of its own, or whose text has to wait, counts with the next piece. A whole answer
 //! is billed with its last piece, since a client can use no less.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -67,7 +68,7 @@ impl Answer {
     }
 
     /// Names the answer by its first choice, which is in front until something has been rendered.
-    /// As in its `usage`, its prompt is cached only as far as every choice found it so.
+    /// As in its `usage`, a prompt is cached only as far as every choice found it so.
     /// Pending while another choice could be written before it has a name.
     pub(super) fn meter_origin(&mut self, context: &Context<'_>) -> Poll<()> {
         let Some(Metering { tally, needs_name: needs_name @ true, .. }) = &mut self.meter else {
@@ -75,11 +76,15 @@ impl Answer {
         };
         let origin = |unread: &Unread| unread.start.as_deref().map(Cursor::origin);
         self.subscription.poll_permit(context, origin).map(|mut first| {
-            for (other, _) in self.others.iter().flat_map(|it| &it.0) {
+            let mut cached = BTreeMap::from([(0, first.cached_tokens)]);
+            for (other, renderer) in self.others.iter().flat_map(|it| &it.0) {
                 if let Poll::Ready(other) = other.poll_permit(context, origin) {
-                    first.cached_tokens = first.cached_tokens.min(other.cached_tokens);
+                    let prompt = renderer.parsing.as_ref().map_or(0, |it| it.prompt());
+                    let least = cached.entry(prompt).or_insert(u32::MAX);
+                    *least = other.cached_tokens.min(*least);
                 }
             }
+            first.cached_tokens = cached.values().sum();
             tally.lock().meter.iter_mut().for_each(|it| it.set_origin(first));
             *needs_name = false;
         })

@@ -42,6 +42,8 @@ pub(super) struct Parsing {
     marks: Marks,
     /// `None` if the answer has no log-probabilities.
     spans: Option<TokenSpans>,
+    /// Its events list its tokens, or its prompt's.
+    has_table: bool,
     hides_reasoning: bool,
     /// That of a call's id, if its model's template demands one.
     id_length: Option<usize>,
@@ -80,7 +82,9 @@ impl Parsing {
         shared: Arc<Mutex<Shared>>,
     ) -> Self {
         let after = shared.lock().choices.places.0[choice];
+        let has_table = !shared.lock().choices.logprobs.is_empty();
         Self {
+            has_table,
             shared,
             choice,
             id_length: plan.setup.tools.as_ref().and_then(|it| it.format.id_length),
@@ -107,6 +111,10 @@ impl Parsing {
         self.choice
     }
 
+    pub(super) fn prompt(&self) -> usize {
+        self.shared.lock().choices.prompt_of(self.choice)
+    }
+
     pub(super) fn skip(&mut self, tokens: Box<[TokenId]>) {
         self.skipped = tokens.into_vec().into_iter();
     }
@@ -116,7 +124,7 @@ impl Parsing {
     }
 
     pub(super) fn has_logprobs(&self) -> bool {
-        self.spans.is_some()
+        self.has_table
     }
 
     pub(super) fn has_unsent(&self) -> bool {
@@ -226,11 +234,7 @@ impl Parsing {
         let (mut pieces, mut parsed) = (Vec::new(), Ok(()));
         let vocabulary = &*output.model.vocabulary;
         output.detokenizer.decode(vocabulary, tokens, end.is_some(), 1 << 20, |passed, text| {
-            choices
-                .logprobs
-                .get_mut(self.choice)
-                .into_iter()
-                .for_each(|it| it.advance(passed.len()));
+            choices.logprobs.get_mut(self.choice).into_iter().for_each(|it| it.advance(passed));
             parsed = self.push(output.model, passed, text.unwrap_or_default(), &mut pieces);
             if text.is_some() {
                 self.spans.iter_mut().for_each(|it| it.settle(&self.parser));

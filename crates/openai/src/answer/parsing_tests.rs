@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::tests::Pieces;
 use super::*;
 use crate::DIALECTS;
-use crate::dialect::{Choices, LogprobTable, Places, Usage, WantedLogprobs};
+use crate::dialect::{Choices, Extras, LogprobTable, Places, Usage, WantedLogprobs};
 use crate::vllm::Marks;
 
 /// Each of these is one token. All but the first are special, and have no text.
@@ -34,6 +34,8 @@ pub(super) struct Case {
     pub(super) is_all_content: bool,
     /// Token `i` then has `-i`, and `<|end|>` has -1.5 in its place.
     pub(super) top_logprobs: Option<u8>,
+    /// Each of its prompt's scores is then -9, for the token 3.
+    pub(super) extras: Extras,
 }
 
 impl Case {
@@ -67,6 +69,7 @@ impl Case {
             hides_reasoning: false,
             is_all_content: false,
             top_logprobs: None,
+            extras: Extras::default(),
         }
     }
 
@@ -111,8 +114,11 @@ impl Case {
             _ => Usage::Continuous { prompt_tokens: 1 },
         };
         let envelope = Envelope::new(RequestName::of("id"), 0, framing, usage);
-        let table = self.plan().logprobs.map(|it| LogprobTable::new(it, model.vocabulary.clone()));
-        let choices = Choices::new(1, after, Vec::from_iter(table)).unwrap();
+        let table = self
+            .plan()
+            .logprobs
+            .map(|it| LogprobTable::new(it, self.extras.clone(), model.vocabulary.clone()));
+        let choices = Choices::new((1, 1), after, Vec::from_iter(table)).unwrap();
         let mut renderer = Renderer::new(model, DIALECTS[self.dialect], envelope, stop);
         renderer
             .parse(self.plan(), 0, Arc::new(Mutex::new(Shared { choices, _lease: None })))
@@ -124,7 +130,8 @@ impl Case {
         let row = |(index, &token)| {
             [Logprob { token, value: -(index as f32) }, Logprob { token: TokenId(2), value: -1.5 }]
         };
-        let rows = self.log.iter().enumerate().flat_map(row);
+        let scores = vec![Logprob { token: TokenId(3), value: -9.0 }; self.extras.score_count()];
+        let rows = scores.into_iter().chain(self.log.iter().enumerate().flat_map(row));
         unread.logprobs = self.top_logprobs.and_then(|_| Logprobs::boxed(rows.collect()));
         let (mut batches, mut bytes) = (rest.chunks(batch), Vec::new());
         while !renderer.has_ended {
@@ -204,7 +211,8 @@ fn a_whole_answer_has_the_same_message() {
     let id = joined(&case.events(None, 1), "tool_calls/0/id");
     let call =
         json!({"id": id, "type": "function", "function": {"name": "w", "arguments": ARGUMENTS}});
-    let mut message = json!({"role": "assistant", "content": null, "tool_calls": [call]});
+    let mut message =
+        json!({"role": "assistant", "content": null, "reasoning": null, "tool_calls": [call]});
     for hides_reasoning in [true, false] {
         case.hides_reasoning = hides_reasoning;
         let body: Value = serde_json::from_str(&case.respond(Framing::Whole, None, 100)).unwrap();

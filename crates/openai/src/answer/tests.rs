@@ -257,8 +257,12 @@ fn spelled(spelling: Spelling, pieces: &[&[u8]]) -> [String; 2] {
     })
 }
 
-const LLAMA_2: Spelling =
-    Spelling { drops_first_space: true, replaces_each_byte: true, passes_replacements: false };
+const LLAMA_2: Spelling = Spelling {
+    drops_first_space: true,
+    replaces_each_byte: true,
+    passes_replacements: false,
+    keeps_stop: false,
+};
 
 #[test]
 fn an_answer_is_spelled_as_its_tokenizer_would() {

@@ -1,6 +1,7 @@
 //! Writes a chat's message that may have reasoning and calls, and the JSON around any message.
 
 use std::io::Write;
+use std::ops::Range;
 
 use baton_gateway::Ending;
 use baton_parser::Piece;
@@ -8,7 +9,7 @@ use baton_protocol::{Finish, RequestName};
 use serde_json::{Value, json};
 
 use super::choice_writer::ChoiceFormat;
-use super::choices::Object;
+use super::choices::{Object, finish};
 use super::logprobs::List;
 use super::{Envelope, Events};
 use crate::Model;
@@ -59,7 +60,7 @@ impl ChatMessage {
 impl ChoiceFormat for ChatMessage {
     const WHOLE: Object = WHOLE;
     const CHUNK: Object = CHUNK;
-    const HAS_ROLE: bool = true;
+    const IS_CHAT: bool = true;
 
     fn keep(&mut self, piece: Piece) {
         match (piece, self.calls.last_mut()) {
@@ -77,10 +78,8 @@ impl ChoiceFormat for ChatMessage {
     fn whole(&self) -> String {
         let has_more = !self.reasoning.is_empty() || !self.calls.is_empty();
         let content = Some(&self.content).filter(|it| !(it.is_empty() && has_more));
-        let mut message = json!({"role": "assistant", "content": content});
-        if !self.reasoning.is_empty() {
-            message["reasoning"] = self.reasoning.as_str().into();
-        }
+        let reasoning = Some(&self.reasoning).filter(|it| !it.is_empty());
+        let mut message = json!({"role": "assistant", "content": content, "reasoning": reasoning});
         if !self.calls.is_empty() {
             let call = |Call { id, name, arguments }: &Call| {
                 let function = json!({"name": name, "arguments": arguments});
@@ -97,8 +96,7 @@ impl ChoiceFormat for ChatMessage {
         format!(r#""delta":{delta}"#)
     }
 
-    fn logprobs(events: &mut Events) -> String {
-        let tokens = events.take_tokens();
+    fn logprobs(events: &Events, tokens: Range<usize>) -> String {
         format!(r#"{{"content":{}}}"#, events.logprobs(List::Entries, tokens))
     }
 
@@ -119,6 +117,7 @@ pub(super) fn begin_delta(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8
 pub(super) fn end_stream(model: &Model, envelope: &Envelope, ending: &Ending, bytes: &mut Vec<u8>) {
     begin_delta(model, envelope, bytes);
     let role = if envelope.has_begun { "" } else { r#""role":"assistant""# };
-    _ = write!(bytes, r#"{role}}},"finish_reason":"{}"}}]"#, ending.finish.as_str());
+    _ = write!(bytes, "{role}}}");
+    finish(model, ending, bytes);
     CHUNK.end_stream(model, envelope, ending, bytes);
 }

@@ -1,22 +1,25 @@
 //! One of the `choices` of a chat or a completion, in an answer that is parsed.
 //!
-//! [`ChoiceWriter`] adds its index, its log-probabilities and its ending, and a [`ChoiceFormat`] writes the rest.
+//! [`ChoiceWriter`] adds its index, its log-probabilities, its [`Extras`] and its ending, and a [`ChoiceFormat`] writes the rest.
 
 use std::io::Write;
+use std::mem;
+use std::ops::Range;
 
 use baton_gateway::Ending;
-use baton_parser::Piece;
-use serde_json::json;
+use baton_parser::{Piece, Setup};
+use serde_json::{Value, json};
 
 use super::choices::{Object, usage};
-use super::{Envelope, Events, MessageWriter};
+use super::logprobs::List;
+use super::{Envelope, Events, Extras, MessageWriter, Placeholder};
 use crate::Model;
 
 pub(super) trait ChoiceFormat: Send + Sync {
     const WHOLE: Object;
     const CHUNK: Object;
-    /// Whether a choice's first chunk says who is speaking.
-    const HAS_ROLE: bool = false;
+    /// A chat's choice begins by saying who is speaking, and what is shown of its prompt is beside its `choices`.
+    const IS_CHAT: bool = false;
 
     /// Takes the next piece of a whole answer.
     fn keep(&mut self, piece: Piece);
@@ -27,20 +30,55 @@ pub(super) trait ChoiceFormat: Send + Sync {
     /// The field that has a stream's next piece, or nothing at its end.
     fn delta(&mut self, piece: Option<Piece>, has_begun: bool) -> String;
 
-    /// The value of `logprobs`, for the tokens that no event has had.
-    fn logprobs(events: &mut Events) -> String;
+    /// The value of `logprobs`, for those tokens.
+    fn logprobs(events: &Events, tokens: Range<usize>) -> String;
 
     fn finish_reason(&self, ending: &Ending) -> &'static str {
         ending.finish.as_str()
     }
 }
 
-pub(super) struct ChoiceWriter<F>(pub(super) F);
+pub(super) struct ChoiceWriter<F> {
+    format: F,
+    may_reason: bool,
+    has_echoed: bool,
+    has_shown_prompt: bool,
+}
 
 impl<F: ChoiceFormat> ChoiceWriter<F> {
-    fn choice(field: &str, reason: Option<&str>, events: &mut Events) -> String {
-        let logprobs = if events.has_logprobs() { F::logprobs(events) } else { "null".into() };
-        choice_json(events.choice, field, &logprobs, reason)
+    pub(super) fn new(format: F, setup: &Setup) -> Self {
+        let may_reason = setup.reasoning.is_some();
+        Self { format, may_reason, has_echoed: false, has_shown_prompt: false }
+    }
+
+    /// Returns the choice's JSON, and the fields that follow `choices`.
+    fn choice(&mut self, field: &str, ending: Option<&Ending>, events: &mut Events) -> [String; 2] {
+        let (taken, mut more) = (events.take_tokens(), String::new());
+        let (mut logprobs, mut prompt) = ("null".to_owned(), String::new());
+        if let Some(table) = events.table() {
+            if table.has_logprobs() {
+                logprobs = F::logprobs(events, table.listed(taken.clone()));
+            }
+            if table.extras.has_ids {
+                more +=
+                    &format!(r#","token_ids":{}"#, events.logprobs(List::Ids, table.own(taken)));
+            }
+            if !mem::replace(&mut self.has_shown_prompt, true) {
+                // A chat has one prompt, and any of its choices may be the last to finish.
+                let choice = if F::IS_CHAT { 0 } else { events.choice };
+                prompt = prompt_fields(&table.extras, choice, events.is_whole());
+            }
+        }
+        if let Some(ending) = ending {
+            let token = events.table().and_then(|it| it.stop_token()).map(|it| json!(it));
+            let string = ending.stop_string.as_deref().map(Value::from);
+            more += &format!(r#","stop_reason":{}"#, json!(string.or(token)));
+        }
+        if !F::IS_CHAT {
+            more += &mem::take(&mut prompt);
+        }
+        let reason = ending.map(|it| self.format.finish_reason(it));
+        [choice_json(events.choice, field, &(logprobs + &more), reason), prompt]
     }
 
     /// Whether this choice has had its first chunk. A new stream of several begins with an empty one
@@ -48,11 +86,12 @@ impl<F: ChoiceFormat> ChoiceWriter<F> {
     fn begin(&mut self, events: &mut Events) -> bool {
         let Events { model, envelope, bytes, choices, .. } = events;
         let is_new = !choices.have_begun && choices.places.0.iter().all(Option::is_none);
-        if F::HAS_ROLE && choices.len() > 1 && is_new {
+        if F::IS_CHAT && choices.len() > 1 && is_new {
             choices.have_begun = true;
-            let delta = self.0.delta(None, false);
+            let delta = self.format.delta(None, false);
             for index in 0..choices.len() {
-                Self::chunk(&choice_json(index, &delta, "null", None), 0)(model, envelope, bytes);
+                let choice = [choice_json(index, &delta, "null", None), String::new()];
+                Self::chunk(choice, 0)(model, envelope, bytes);
                 bytes.extend_from_slice(b"}\n\n");
             }
         }
@@ -60,55 +99,88 @@ impl<F: ChoiceFormat> ChoiceWriter<F> {
     }
 
     /// Writes an event with that choice, up to its closing brace.
-    fn chunk(choice: &str, tokens: u32) -> impl FnOnce(&Model, &Envelope, &mut Vec<u8>) {
+    fn chunk(
+        [choice, prompt]: [String; 2],
+        tokens: u32,
+    ) -> impl FnOnce(&Model, &Envelope, &mut Vec<u8>) {
         move |model, envelope, bytes| {
             F::CHUNK.begin_event(model, envelope, bytes);
-            _ = write!(bytes, "{choice}]");
+            _ = write!(bytes, "{choice}]{prompt}");
             envelope.usage_so_far(tokens, bytes);
+        }
+    }
+
+    fn echo(&mut self, events: &mut Events) {
+        if !mem::replace(&mut self.has_echoed, true)
+            && let Some(table) = events.table().filter(|it| !it.extras.echo.is_empty())
+        {
+            self.write(Piece::Content(table.extras.echo.clone()), events);
+        }
+    }
+
+    fn write(&mut self, piece: Piece, events: &mut Events) {
+        if events.is_whole() {
+            self.format.keep(piece);
+        } else if !matches!(piece, Piece::CallEnd | Piece::BrokenCall(_)) {
+            let has_begun = self.begin(events);
+            let delta = self.format.delta(Some(piece), has_begun);
+            let choice = self.choice(&delta, None, events);
+            events.send(Self::chunk(choice, events.place.id.tokens));
         }
     }
 }
 
 impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
     fn piece(&mut self, piece: Piece, events: &mut Events) {
-        if events.is_whole() {
-            self.0.keep(piece);
-        } else if !matches!(piece, Piece::CallEnd | Piece::BrokenCall(_)) {
-            let has_begun = self.begin(events);
-            let delta = self.0.delta(Some(piece), has_begun);
-            let choice = Self::choice(&delta, None, events);
-            events.send(Self::chunk(&choice, events.place.id.tokens));
+        self.echo(events);
+        if !events.table().is_some_and(|it| it.extras.hides_answer) {
+            self.write(piece, events);
         }
     }
 
     fn ending(&mut self, ending: &Ending, events: &mut Events) {
-        let reason = Some(self.0.finish_reason(ending));
+        self.echo(events);
+        events.choices.reasoning_tokens += events.reasoning_tokens;
+        let reasoning_tokens = self.may_reason.then_some(events.choices.reasoning_tokens);
         if events.is_whole() {
-            let choice = Self::choice(&self.0.whole(), reason, events);
+            let [choice, prompt] = self.choice(&self.format.whole(), Some(ending), events);
             if let Some((choices, total)) = events.choices.finish(events.choice, choice, ending) {
                 F::WHOLE.begin(events.model, events.envelope, events.bytes);
-                _ = write!(events.bytes, "{choices}]");
-                usage(&total, events.bytes);
+                _ = write!(events.bytes, "{choices}]{prompt}");
+                usage(&total, reasoning_tokens, events.bytes);
             }
             return;
         }
         let has_begun = self.begin(events);
-        let choice = Self::choice(&self.0.delta(None, has_begun), reason, events);
-        let chunk = Self::chunk(&choice, ending.completion_tokens);
+        let delta = self.format.delta(None, has_begun);
+        let chunk =
+            Self::chunk(self.choice(&delta, Some(ending), events), ending.completion_tokens);
         // A client that resumes gets an ending again, unless that would repeat a part of its answer.
-        if events.has_logprobs() || events.choices.len() > 1 {
+        if events.table().is_some() || events.choices.len() > 1 {
             events.send(chunk);
         } else {
             chunk(events.model, events.envelope, events.bytes);
             events.bytes.extend_from_slice(b"}\n\n");
         }
         if let Some((_, total)) = events.choices.finish(events.choice, String::new(), ending) {
-            F::CHUNK.close_stream(events.model, events.envelope, &total, events.bytes);
+            let total = (&total, reasoning_tokens);
+            F::CHUNK.close_stream(events.model, events.envelope, total, events.bytes);
         }
     }
 }
 
+/// `logprobs` may have more fields after it.
 fn choice_json(index: usize, field: &str, logprobs: &str, reason: Option<&str>) -> String {
     let reason = json!(reason);
     format!(r#"{{"index":{index},{field},"logprobs":{logprobs},"finish_reason":{reason}}}"#)
+}
+
+/// What is shown of that choice's prompt, with a comma before each field.
+fn prompt_fields(extras: &Extras, choice: usize, is_whole: bool) -> String {
+    let list = |list| Placeholder { choice, list, tokens: 0..extras.prompt.len() };
+    let ids = extras.has_ids.then(|| format!(r#","prompt_token_ids":{}"#, list(List::Ids)));
+    let scores = extras.scores.filter(|_| is_whole);
+    let scores = scores.map(|_| format!(r#","prompt_logprobs":{}"#, list(List::Scores)));
+    let text = extras.prompt_text.as_ref().map(|it| format!(r#","prompt_text":{}"#, json!(it)));
+    [ids, scores, text].into_iter().flatten().collect()
 }

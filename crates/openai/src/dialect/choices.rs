@@ -4,6 +4,7 @@
 use std::io::Write;
 
 use baton_gateway::Ending;
+use serde_json::json;
 
 use super::{Envelope, Usage, tier};
 use crate::Model;
@@ -48,7 +49,7 @@ impl Object {
     ) {
         envelope.usage_so_far(ending.completion_tokens, bytes);
         bytes.extend_from_slice(b"}\n\n");
-        self.close_stream(model, envelope, ending, bytes);
+        self.close_stream(model, envelope, (ending, None), bytes);
     }
 
     /// The events that follow the last choice's last.
@@ -56,27 +57,41 @@ impl Object {
         self,
         model: &Model,
         envelope: &Envelope,
-        ending: &Ending,
+        (ending, reasoning_tokens): (&Ending, Option<u32>),
         bytes: &mut Vec<u8>,
     ) {
         if envelope.usage != Usage::Omitted {
             self.begin_event(model, envelope, bytes);
             bytes.push(b']');
-            usage(ending, bytes);
+            usage(ending, reasoning_tokens, bytes);
             bytes.extend_from_slice(b"\n\n");
         }
         bytes.extend_from_slice(b"data: [DONE]\n\n");
     }
 }
 
+/// The last fields of a plain text's only choice, and the end of `choices`.
+pub(super) fn finish(model: &Model, ending: &Ending, bytes: &mut Vec<u8>) {
+    _ = write!(bytes, r#","finish_reason":"{}""#, ending.finish.as_str());
+    if model.is_real() {
+        _ = write!(bytes, r#","stop_reason":{}"#, json!(ending.stop_string));
+    }
+    bytes.extend_from_slice(b"}]");
+}
+
 /// The last field, and the closing brace.
 pub(super) fn usage(
     &Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending,
+    reasoning_tokens: Option<u32>,
     bytes: &mut Vec<u8>,
 ) {
     let total_tokens = prompt_tokens + completion_tokens;
     _ = write!(
         bytes,
-        r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}}}}}"#
+        r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}"#
     );
+    if let Some(tokens) = reasoning_tokens {
+        _ = write!(bytes, r#","completion_tokens_details":{{"reasoning_tokens":{tokens}}}"#);
+    }
+    bytes.extend_from_slice(b"}}");
 }

@@ -1,6 +1,6 @@
-//! `/v1/completions`, for one prompt.
+//! `/v1/completions`.
 
-use std::io::Write;
+use std::ops::Range;
 
 use baton_gateway::{Ending, Error, EventId, Prompt};
 use baton_parser::{Piece, Setup};
@@ -11,11 +11,11 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::choice_writer::{ChoiceFormat, ChoiceWriter};
-use super::choices::{Object, usage};
+use super::choices::{Object, finish, usage};
 use super::logprobs::List;
 use super::one_pass::Text;
 use super::options::{self, Count, parsed, refuse};
-use super::{Ask, Dialect, Envelope, Events, Framing, MessageWriter, Recap, escape};
+use super::{Ask, CHOICES_MAX, Dialect, Envelope, Events, Framing, MessageWriter, Recap, escape};
 use crate::Model;
 use crate::encode::PromptEncoder;
 
@@ -60,11 +60,16 @@ impl Dialect for Completions {
             ("logprobs", body.logprobs.is_some()),
             ("suffix", body.suffix.is_some_and(|suffix| !suffix.is_empty())),
         ])?;
-        let why = "`prompt` must be one string, or one list of the model's token ids.";
-        let prompt = encode(encoder, options.salt(), body.prompt)
-            .ok_or_else(|| Error::invalid(Some("prompt"), why))?;
         let max_tokens = options::max_tokens(body.max_completion_tokens, body.max_tokens);
-        options.ask_with(model, encoder, ("prompt", prompt), max_tokens, DEFAULT_MAX_TOKENS)
+        let mut asks = listed_prompts(body.prompt)?.into_iter().map(|json| {
+            let why =
+                "`prompt` must be a string, a list of the model's token ids, or a list of those.";
+            let prompt = encode(encoder, options.salt(), json);
+            let prompt = ("prompt", prompt.ok_or_else(|| Error::invalid(Some("prompt"), why))?);
+            options.clone().ask_with(model, encoder, prompt, max_tokens, DEFAULT_MAX_TOKENS)
+        });
+        let (first, prompt) = asks.next().expect("an empty list is one prompt")?;
+        Ok((Ask { later: asks.collect::<Result<_, _>>()?, ..first }, prompt))
     }
 
     fn text(
@@ -93,9 +98,10 @@ impl Dialect for Completions {
         bytes: &mut Vec<u8>,
     ) -> Vec<Recap> {
         begin_text(model, envelope, bytes);
-        _ = write!(bytes, r#"","finish_reason":"{}"}}]"#, ending.finish.as_str());
+        bytes.push(b'"');
+        finish(model, ending, bytes);
         if envelope.framing == Framing::Whole {
-            usage(ending, bytes);
+            usage(ending, None, bytes);
         } else {
             COMPLETION.end_stream(model, envelope, ending, bytes);
         }
@@ -103,7 +109,8 @@ impl Dialect for Completions {
     }
 
     fn message_writer(&self, setup: &Setup) -> Option<Box<dyn MessageWriter>> {
-        setup.is_all_content().then(|| Box::new(ChoiceWriter(CompletionText(String::new()))) as _)
+        let writer = || Box::new(ChoiceWriter::new(CompletionText(String::new()), setup)) as _;
+        setup.is_all_content().then(writer)
     }
 }
 
@@ -127,8 +134,7 @@ impl ChoiceFormat for CompletionText {
         self.whole()
     }
 
-    fn logprobs(events: &mut Events) -> String {
-        let taken = events.take_tokens();
+    fn logprobs(events: &Events, taken: Range<usize>) -> String {
         let [offsets, values, tokens, likeliest] =
             [List::Offsets, List::Values, List::Tokens, List::Likeliest]
                 .map(|it| events.logprobs(it, taken.clone()));
@@ -139,15 +145,24 @@ impl ChoiceFormat for CompletionText {
 }
 
 fn encode(encoder: &PromptEncoder, salt: &str, prompt: &RawValue) -> Option<Prompt> {
-    if let Some(Text(text)) = one(prompt) {
+    if let Some(Text(text)) = parsed(prompt) {
         return Some(encoder.text(salt, &text));
     }
-    encoder.ids(salt, one(prompt)?)
+    encoder.ids(salt, parsed(prompt)?)
 }
 
-/// Some clients always send a batch, so a batch of one is taken too.
-fn one<'a, T: Deserialize<'a>>(prompt: &'a RawValue) -> Option<T> {
-    parsed(prompt).or_else(|| parsed(prompt).map(|[only]: [_; 1]| only))
+/// The items of a `prompt` that is a list of prompts, or else that one prompt.
+pub(crate) fn listed_prompts(json: &RawValue) -> Result<Vec<&RawValue>, Error> {
+    let first = json.get().strip_prefix('[').map(str::trim_start);
+    if !first.is_some_and(|it| it.starts_with(['"', '['])) {
+        return Ok(vec![json]);
+    }
+    // They are counted first, which takes no memory.
+    let fits = parsed::<Vec<IgnoredAny>>(json).is_some_and(|it| it.len() <= CHOICES_MAX.into());
+    fits.then(|| parsed(json)).flatten().ok_or_else(|| {
+        let why = format!("`prompt` may list {CHOICES_MAX} prompts. Send the rest apart.");
+        Error::invalid(Some("prompt"), why)
+    })
 }
 
 /// Up to the text's opening quote, unless this is a whole answer that has had that.

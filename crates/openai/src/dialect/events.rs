@@ -46,17 +46,14 @@ impl Events<'_> {
         self.envelope.framing == Framing::Whole
     }
 
-    fn table(&mut self) -> Option<&mut LogprobTable> {
-        self.choices.logprobs.get_mut(self.choice)
+    /// `None` if the answer shows only its tokens' text.
+    pub(super) fn table(&self) -> Option<&LogprobTable> {
+        self.choices.logprobs.get(self.choice)
     }
 
-    pub(super) fn has_logprobs(&self) -> bool {
-        !self.choices.logprobs.is_empty()
-    }
-
-    /// The tokens whose log-probabilities no event has had. None, if the answer has none.
+    /// The tokens that no event has listed. None, if the answer lists none.
     pub(super) fn take_tokens(&mut self) -> Range<usize> {
-        self.table().map(LogprobTable::take).unwrap_or_default()
+        self.choices.logprobs.get_mut(self.choice).map(LogprobTable::take).unwrap_or_default()
     }
 
     /// A JSON list for those tokens.

@@ -12,17 +12,22 @@ pub(crate) struct Choices {
     finished: Vec<Option<String>>,
     /// Every choice has had its first chunk on this connection.
     pub(super) have_begun: bool,
+    /// The choices of one prompt are consecutive.
+    choices_per_prompt: usize,
+    /// The tokens of each prompt, and how many of them every choice has found cached.
+    prompts: Vec<(u32, u32)>,
     completion_tokens: u32,
-    cached_tokens: u32,
+    pub(super) reasoning_tokens: u32,
 }
 
 impl Choices {
     /// For a client that has had the event `after`.
     pub(crate) fn new(
-        count: usize,
+        (prompts, choices_per_prompt): (usize, usize),
         after: Option<Places>,
         logprobs: Vec<LogprobTable>,
     ) -> Result<Self, Error> {
+        let count = prompts * choices_per_prompt;
         let places = after.unwrap_or_else(|| Places(vec![None; count].into()));
         if places.0.len() != count {
             return Err(Error::FOREIGN_EVENT);
@@ -34,7 +39,9 @@ impl Choices {
             finished,
             have_begun: false,
             completion_tokens: 0,
-            cached_tokens: u32::MAX,
+            reasoning_tokens: 0,
+            choices_per_prompt,
+            prompts: vec![(0, u32::MAX); prompts],
         })
     }
 
@@ -42,8 +49,12 @@ impl Choices {
         self.finished.len()
     }
 
+    pub(crate) fn prompt_of(&self, choice: usize) -> usize {
+        choice / self.choices_per_prompt
+    }
+
     /// For the last choice to finish, returns the JSON of them all, and the counts of the whole answer.
-    /// Its prompt counts once, and as cached only as far as every choice found it so.
+    /// Each prompt counts once, and as cached only as far as every choice found it so.
     pub(super) fn finish(
         &mut self,
         choice: usize,
@@ -52,11 +63,17 @@ impl Choices {
     ) -> Option<(String, Ending)> {
         self.finished[choice] = Some(json);
         self.completion_tokens += ending.completion_tokens;
-        self.cached_tokens = self.cached_tokens.min(ending.cached_tokens);
-        let Self { completion_tokens, cached_tokens, .. } = *self;
+        let prompt = &mut self.prompts[choice / self.choices_per_prompt];
+        *prompt = (ending.prompt_tokens, prompt.1.min(ending.cached_tokens));
         self.finished.iter().all(Option::is_some).then(|| {
             let all = Vec::from_iter(self.finished.iter_mut().filter_map(Option::take));
-            (all.join(","), Ending { completion_tokens, cached_tokens, ..ending.clone() })
+            let total = Ending {
+                prompt_tokens: self.prompts.iter().map(|it| it.0).sum(),
+                cached_tokens: self.prompts.iter().map(|it| it.1).sum(),
+                completion_tokens: self.completion_tokens,
+                ..ending.clone()
+            };
+            (all.join(","), total)
         })
     }
 }

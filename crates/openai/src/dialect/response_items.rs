@@ -234,10 +234,10 @@ pub(super) fn begin_event(kind: &str, number: u32, bytes: &mut Vec<u8>) {
 /// Up to its first item.
 pub(super) fn begin_response(model: &Model, envelope: &Envelope, tools: &str) -> String {
     let (prefix, name) = (RequestName::RESPONSE_PREFIX, envelope.name.escape_ascii());
-    let (created, model) = (envelope.created, &model.name_as_json);
+    let (created, repeated, model) = (envelope.created, &model.repeated, &model.name_as_json);
     let tier = tier::openai_field(envelope.tier);
     format!(
-        r#"{{"id":"{prefix}{name}","object":"response","created_at":{created},"model":{model}{tier},"error":null,"store":false,{tools},"output":["#
+        r#"{{"id":"{prefix}{name}","object":"response","created_at":{created},"model":{model}{tier},"error":null,"store":false,{repeated}{tools},"output":["#
     )
 }
 

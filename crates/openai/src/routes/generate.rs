@@ -1,9 +1,9 @@
 //! Hands a request for text to the gateway, and begins its answer.
 
-use std::iter::repeat_n;
+use std::iter::{once, repeat_n};
 use std::sync::Arc;
 
-use baton_gateway::{Chat, Error, Retry, Terms};
+use baton_gateway::{Chat, Error, Prompt, Retry, Terms};
 use baton_protocol::table::Id;
 use baton_protocol::{BLOCK_TOKENS, BlockHash, RequestKey, RequestName, Tenant};
 use baton_runtime::Mutex;
@@ -22,7 +22,7 @@ use crate::answer::{Answer, EVENT_BYTES, LOGPROB_BYTES_PER_WRITE_MAX, Renderer, 
 use crate::body::{self, RequestBody};
 use crate::content::Content;
 use crate::detokenizer::Spelling;
-use crate::dialect::{Ask, Choices, Dialect, Envelope, Framing, LogprobTable, Place};
+use crate::dialect::{Ask, Choices, Dialect, Envelope, Framing, Place};
 use crate::limits::{Connection, Lease};
 use crate::model_key::ModelKey;
 use crate::vllm::Plan;
@@ -155,11 +155,9 @@ impl Api {
         self.check_usage_log(head)?;
 
         // Admission counts only tokens, and a schema may be far larger.
-        let held = ask
-            .sampling
-            .opaque
-            .as_ref()
-            .map(|it| connection.memory().lease_for(Some(tenant), head.model_key, it.len()));
+        let held = ask.sampling.opaque.as_ref().map(|it| it.len() + 4 * model.repeated.len());
+        let held =
+            held.map(|bytes| connection.memory().lease_for(Some(tenant), head.model_key, bytes));
         let (held, serving) = (held.transpose()?, connection.serve(tenant)?);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let class = head.terms.class.max(ask.tier.unwrap_or_default());
@@ -186,24 +184,21 @@ impl Api {
             connection: head.is_multiplexed.then(|| connection.number()),
             bill: None,
         };
-        let renderer = |skipped| {
-            Self::renderer(
-                &model,
-                dialect,
-                &ask,
-                Envelope::new(RequestName::of(id), skipped, framing, ask.usage).with_tier(tier),
-            )
+        let renderer = |ask: &Ask, skipped| {
+            let envelope = Envelope::new(RequestName::of(id), skipped, framing, ask.usage);
+            Self::renderer(&model, dialect, ask, envelope.with_tier(tier))
         };
-        let skipped = head.skipped(plan.as_ref().map_or(1, |it| it.choices.into()));
-        let usage = self.usage_of(id, &tenant_name, &chat, &skipped);
-        let subscribe = |mut chat: Chat| {
-            chat.bill = usage.as_ref().map(|it| it.bill(chat.sampling.choice.unwrap_or(0)));
+        let choices_per_prompt = plan.as_ref().map_or(1, |it| it.choices.into());
+        let skipped = head.skipped((1 + ask.later.len()) * choices_per_prompt);
+        let usage = self.usage_of(id, &tenant_name, &chat, &ask.later, &skipped);
+        let subscribe = |choice, mut chat: Chat| {
+            chat.bill = usage.as_ref().map(|it| it.bill(choice));
             self.gateway.subscribe(id, tenant_name.clone(), head.parent, chat)
         };
         let mut answer = if let Some(plan) = plan {
-            let choices =
-                Self::choices(&model, chat, plan, head, connection, renderer)?.into_iter();
-            let mut choices = Vec::from_iter(choices.map(|(chat, it)| (subscribe(chat), it)));
+            let choices = (0..).zip(Self::choices((&ask, chat), plan, head, connection, renderer)?);
+            let mut choices =
+                Vec::from_iter(choices.map(|(index, (chat, it))| (subscribe(index, chat), it)));
             Answer::new(choices.remove(0), choices, serving)
         } else {
             // Plain text has one event for a token at most.
@@ -212,9 +207,9 @@ impl Api {
                 Some(&[Some(Place { id, event: 1 })]) => Some(id),
                 Some(_) => return Err(Error::FOREIGN_EVENT),
             };
-            let mut renderer = renderer(chat.resume_after.map_or(0, |it| it.tokens));
+            let mut renderer = renderer(&ask, chat.resume_after.map_or(0, |it| it.tokens));
             ask.constraint.into_iter().for_each(|it| renderer.constrain(it));
-            Answer::new((subscribe(chat), renderer), Vec::new(), serving)
+            Answer::new((subscribe(0, chat), renderer), Vec::new(), serving)
         };
         early.into_iter().for_each(Listener::hand_over);
         let meter = self.usage_log.as_ref().zip(usage).map(|(log, usage)| Meter::new(log, usage));
@@ -224,38 +219,49 @@ impl Api {
         Ok((Box::new(answer), framing, held))
     }
 
-    /// Makes a request and a renderer for each choice of an answer that is parsed.
+    /// Makes a request and a renderer for each choice of an answer that is parsed. `first` is its first choice's.
     fn choices(
-        model: &Model,
-        chat: Chat,
+        (ask, first): (&Ask, Chat),
         plan: Plan,
         head: &Generate,
         connection: &Connection,
-        renderer: impl Fn(u32) -> Renderer,
+        renderer: impl Fn(&Ask, u32) -> Renderer,
     ) -> Result<Vec<(Chat, Renderer)>, Error> {
-        let count = usize::from(plan.choices);
-        // The choices share a prompt's tokens, but its blocks' names are copied before admission sees them.
-        let names = size_of::<BlockHash>() * chat.prompt.tokens().len() / BLOCK_TOKENS;
-        let logprobs = if plan.logprobs.is_some() { LOGPROB_BYTES_PER_WRITE_MAX } else { 0 };
-        let bytes = count * plan.bytes_held() + (count - 1) * names + logprobs;
-        let lease = connection.memory().lease_for(Some(chat.tenant), head.model_key, bytes)?;
-        let wanted = repeat_n(&plan.logprobs, count).flatten();
-        let tables = wanted.map(|it| LogprobTable::new(it.clone(), model.vocabulary.clone()));
-        let choices = Choices::new(count, head.resume_after.clone(), tables.collect())?;
+        let each = usize::from(plan.choices);
+        let prompts = once((ask, &first.prompt)).chain(ask.later.iter().map(|it| (&it.0, &it.1)));
+        let all = Vec::from_iter(prompts.flat_map(|it| repeat_n(it, each)));
+        let tables = all.iter().filter_map(|(ask, _)| ask.table.as_deref());
+        // Choices share a prompt's tokens, but its blocks' names are copied before admission sees them.
+        let blocks: usize = all[1..].iter().map(|it| it.1.tokens().len() / BLOCK_TOKENS).sum();
+        let bytes = all.len() * plan.bytes_held()
+            + blocks * size_of::<BlockHash>()
+            + tables.clone().map(|it| it.extras.bytes_held()).sum::<usize>()
+            + ask.table.as_ref().map_or(0, |_| LOGPROB_BYTES_PER_WRITE_MAX);
+        let lease = connection.memory().lease_for(Some(first.tenant), head.model_key, bytes)?;
+        let (shape, after) = ((all.len() / each, each), head.resume_after.clone());
+        let choices = Choices::new(shape, after, tables.cloned().collect())?;
         let places = choices.places.0.clone();
         let shared = Arc::new(Mutex::new(Shared { choices, _lease: Some(lease) }));
-        let choice = |(index, (mut chat, plan)): (usize, (Chat, Plan))| {
-            chat.resume_after = places[index].map(|it| it.id);
+        let choice = |(index, (ask, prompt)): (usize, (&Ask, &Prompt))| {
+            let mut chat = Chat {
+                prompt: prompt.clone(),
+                max_tokens: ask.max_tokens,
+                resume_after: places[index].map(|it| it.id),
+                ..first.clone()
+            };
             chat.terms.is_part_of_resume = places.iter().any(Option::is_some);
             if index > 0 {
+                let (own, earlier) = (index % each, index - index % each);
                 chat.terms.first_choice = Some(chat.key);
                 chat.key = chat.key.of_choice(chat.body, index as u8);
-                chat.sampling.choice = Some(index as u8);
+                chat.sampling.choice = (own > 0).then_some(own as u8);
+                // Or a prompt that is listed twice would have the same answer twice.
+                chat.sampling.seed = chat.sampling.seed.map(|it| it.wrapping_add(earlier as u64));
             }
-            let mut renderer = renderer(0);
-            renderer.parse(plan, index, shared.clone()).map(|()| (chat, renderer))
+            let mut renderer = renderer(ask, 0);
+            renderer.parse(plan.clone(), index, shared.clone()).map(|()| (chat, renderer))
         };
-        repeat_n((chat, plan), count).enumerate().map(choice).collect()
+        all.into_iter().enumerate().map(choice).collect()
     }
 
     fn renderer(
@@ -265,7 +271,8 @@ impl Api {
         envelope: Envelope,
     ) -> Renderer {
         let reads_from_start = envelope.skipped == 0;
-        let mut renderer = Renderer::new(model.clone(), dialect, envelope, ask.stop.clone());
+        let stop = ask.stop.clone().map(|it| it.after(envelope.skipped as usize));
+        let mut renderer = Renderer::new(model.clone(), dialect, envelope, stop);
         let drops_first_space = ask.spelling.drops_first_space && reads_from_start;
         renderer.spell(Spelling { drops_first_space, ..ask.spelling });
         if reads_from_start {

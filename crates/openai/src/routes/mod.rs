@@ -35,7 +35,7 @@ use crate::dialect::{DIALECTS, MESSAGES};
 use crate::limits::Connection;
 use crate::parse_queue::ParseQueue;
 use crate::parsers::Parsers;
-use crate::vllm::TOKENIZE;
+use crate::vllm::TOKENIZERS;
 use crate::{ApiKeys, Catalog, headers};
 
 const NO_SUCH_ROUTE: Error =
@@ -66,7 +66,7 @@ pub(crate) struct Call {
 
 enum Route {
     Generate(Result<Box<Generate>, Error>),
-    Tokenize(Box<Generate>),
+    Tokenize(&'static str, Box<Generate>),
     Cancel(Cancel),
     Models,
     Model(String),
@@ -77,7 +77,8 @@ impl Api {
     pub(crate) fn route(&self, head: &Parts) -> Call {
         let tenant = self.keys.look_up(&head.headers);
         // With no keys configured, a health check would otherwise pass for the tenant with no key.
-        let needs_key = head.uri.path().starts_with("/v1/") || head.uri.path() == TOKENIZE;
+        let needs_key =
+            head.uri.path().starts_with("/v1/") || TOKENIZERS.contains(&head.uri.path());
         let payer = tenant.as_ref().ok().map(|it| it.0).filter(|_| needs_key);
         let weight = tenant.as_ref().map(|it| it.1.weight).unwrap_or_default();
         let made_up = || Id::make_up(rand::random());
@@ -107,15 +108,17 @@ impl Api {
             }
             return Ok(Route::Generate(generate));
         }
+        if let (&Method::POST, Some(path)) =
+            (&head.method, TOKENIZERS.iter().find(|it| **it == path))
+        {
+            // Its headers mean what a chat's do.
+            return Ok(Route::Tokenize(path, Generate::of(DIALECTS[0], head, tenant, id?)?));
+        }
         match (&head.method, path, cancel_of, path.strip_prefix("/v1/models/")) {
             (&Method::POST, _, Some(id), _) => {
                 let (tenant, id) = (tenant?.0, Vec::from_iter(percent_decode_str(id)));
                 let id = headers::checked_id(&id)?;
                 Ok(Route::Cancel(Cancel::new(tenant, id, self.gateway.clone())))
-            }
-            // Its headers mean what a chat's do.
-            (&Method::POST, TOKENIZE, ..) => {
-                Generate::of(DIALECTS[0], head, tenant, id?).map(Route::Tokenize)
             }
             (&Method::GET, "/v1/models", ..) => tenant.map(|_| Route::Models),
             (&Method::GET, _, _, Some(name)) => {
@@ -140,7 +143,9 @@ impl Api {
                 Box::pin(self.count(&id, head, body, connection)).await
             }
             Ok(Route::Generate(head)) => self.generate(&mut id, head, body, connection).await,
-            Ok(Route::Tokenize(head)) => Box::pin(self.tokenize(head, body, connection)).await,
+            Ok(Route::Tokenize(path, head)) => {
+                Box::pin(self.tokenize(path, head, body, connection)).await
+            }
             Ok(Route::Cancel(cancel)) => {
                 body::discard_during(body, cancel.respond(connection)).await
             }

@@ -23,6 +23,7 @@ pub(super) struct Parsed {
 
 impl Parsed {
     pub(super) fn new(model: Arc<Model>, ask: Ask, prompt: Prompt, digest: BodyDigest) -> Self {
-        Self { model, ask, prompt, digest, plan: None, waited: Duration::ZERO }
+        let plan = (!ask.later.is_empty()).then(Plan::for_texts);
+        Self { model, ask, prompt, digest, plan, waited: Duration::ZERO }
     }
 }

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::{Code, Error, Prompt};
+use baton_gateway::{Code, Error};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, RequestKey};
 use tokio::sync::Notify;
@@ -206,11 +206,10 @@ impl Api {
         draft.render_at = head.render_at;
         let rendered = vllm.render(tenant, head.wait_limit(), body, &mut draft).await?;
         let parse = move || {
-            let (mut ask, (tokens, time), plan) =
-                vllm.ask(&model, dialect, &mended(&bytes), draft, &rendered)?;
+            let (model, mut ask, prompt, plan) =
+                vllm.ask((model, tenant), dialect, &mended(&bytes), draft, &rendered)?;
             ask.sampling.seed = (!has_new_id).then_some(u128::from_le_bytes(key.0) as u64);
-            let prompt = Prompt::new(tenant, &ask.cache_salt, tokens).with_time(time);
-            let kept = (time.is_some() && !has_new_id).then_some((bytes, lease));
+            let kept = (prompt.rendered_at().is_some() && !has_new_id).then_some((bytes, lease));
             Ok::<_, Error>((Parsed { plan, ..Parsed::new(model, ask, prompt, body) }, kept))
         };
         let (parsed, kept) =

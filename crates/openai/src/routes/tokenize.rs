@@ -1,4 +1,4 @@
-//! vLLM's `/tokenize`. A renderer answers it, under the limits and in the queue of any render.
+//! vLLM's `/tokenize` and `/detokenize`. A renderer answers them, under the limits and in the queue of any render.
 
 use std::sync::Arc;
 
@@ -14,11 +14,11 @@ use crate::body::RequestBody;
 use crate::content::Content;
 use crate::dialect::mended;
 use crate::limits::Connection;
-use crate::vllm::TOKENIZE;
 
 impl Api {
     pub(super) async fn tokenize(
         &self,
+        path: &'static str,
         mut head: Box<Generate>,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
@@ -35,11 +35,7 @@ impl Api {
             // For the copy that vLLM is sent.
             lease.grow(length)?;
             let draft = move || {
-                (
-                    drafter.draft(&model, TOKENIZE, &mended(&bytes)),
-                    BodyDigest::of(TOKENIZE, &bytes),
-                    lease,
-                )
+                (drafter.draft(&model, path, &mended(&bytes)), BodyDigest::of(path, &bytes), lease)
             };
             let (draft, digest, mut lease) =
                 self.parsers.run(head.sender(), head.wait_limit(), length, draft).await?;

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use baton_gateway::{Chat, Error};
+use baton_gateway::{Chat, Error, Prompt};
 use baton_protocol::Tenant;
 use baton_usage::{Request, UsageLog};
 
 use super::Api;
 use super::head::Generate;
+use crate::dialect::Ask;
 
 impl Api {
     /// Refuses a request whose lines the log has no room for.
@@ -30,13 +31,15 @@ impl Api {
         id: &str,
         tenant_name: &Option<Arc<str>>,
         chat: &Chat,
+        later: &[(Ask, Prompt)],
         skipped: &[u32],
     ) -> Option<Request> {
+        let prompts = later.iter().map(|it| &it.1).chain([&chat.prompt]);
         self.usage_log.as_ref().map(|_| Request {
             tenant: tenant_name.clone().unwrap_or_else(|| pseudonym(chat.tenant)),
             model: (*chat.model).into(),
             id: id.into(),
-            prompt_tokens: chat.prompt.tokens().len() as u32,
+            prompt_tokens: prompts.map(|it| it.tokens().len() as u32).sum(),
             skipped: skipped.into(),
         })
     }

@@ -13,7 +13,7 @@ use crate::dialect::{COUNT_TOKENS, MESSAGES};
 
 pub(super) const CHAT: &str = "/v1/chat/completions";
 pub(super) const COMPLETIONS: &str = "/v1/completions";
-pub(crate) const TOKENIZE: &str = "/tokenize";
+pub(crate) const TOKENIZERS: [&str; 2] = ["/tokenize", "/detokenize"];
 pub(super) const RESPONSES: &str = "/v1/responses";
 
 pub(super) struct Route {
@@ -53,7 +53,7 @@ impl Route {
 const OBJECTS_MAX: usize = 16_384;
 
 #[rustfmt::skip]
-pub(super) const ROUTES: [Route; 6] = [
+pub(super) const ROUTES: [Route; 7] = [
     Route {
         path: CHAT,
         prompt: &[
@@ -68,7 +68,7 @@ pub(super) const ROUTES: [Route; 6] = [
     },
     Route {
         path: COMPLETIONS,
-        prompt: &[("prompt", Must(Either(&[Text, TOKENS, BATCH_OF_ONE])))],
+        prompt: &[("prompt", Must(Either(&[Text, TOKENS, List(ANY, &Either(&[Text, TOKENS]))])))],
         limits: MAX_TOKENS,
         limit: "max_tokens",
         options: &[&[("logprobs", May(Either(&[Integer, Bool])))], COMPLETION_OPTIONS, SAMPLING, REFUSED],
@@ -83,7 +83,7 @@ pub(super) const ROUTES: [Route; 6] = [
         options: &[RESPONSE_OPTIONS, TEMPLATE, SAMPLING, REFUSED],
         objects_max: OBJECTS_MAX / 2,
         as_chat: Some(as_chat::responses::rewrite),
-        idle: &["truncation"],
+        idle: &[],
         names: &[
             ("messages", "input"), ("response_format", "text"), ("reasoning_effort", "reasoning"),
             ("max_completion_tokens", "max_output_tokens"),
@@ -92,7 +92,7 @@ pub(super) const ROUTES: [Route; 6] = [
     MESSAGES_ROUTE,
     Route { path: COUNT_TOKENS, limits: &[], ..MESSAGES_ROUTE },
     Route {
-        path: TOKENIZE,
+        path: TOKENIZERS[0],
         prompt: &[("prompt", May(Text)), ("messages", May(List(ANY, &MESSAGE)))],
         limits: &[],
         limit: "",
@@ -103,6 +103,12 @@ pub(super) const ROUTES: [Route; 6] = [
             ("chat_template", NEVER), ("media_io_kwargs", Only("{}")), ("mm_processor_kwargs", Only("{}")),
         ]],
         objects_max: OBJECTS_MAX,
+        as_chat: None, idle: &[], names: &[],
+    },
+    Route {
+        path: TOKENIZERS[1],
+        prompt: &[("tokens", Must(TOKENS))],
+        limits: &[], limit: "", options: &[], objects_max: 0,
         as_chat: None, idle: &[], names: &[],
     },
 ];
@@ -126,6 +132,8 @@ const MESSAGES_ROUTE: Route = Route {
 /// With more in one list, vLLM's runner for GPUs raises an error that ends its engine.
 const TOKEN_IDS_MAX: usize = 1024;
 const BAD_WORDS_MAX: usize = 128;
+/// It takes 128, with the model's own.
+const STOP_TOKENS_MAX: usize = 100;
 
 /// Logits are floats. Scaled by much more than this, they become infinite or NaN, and any token is drawn.
 const SCALE_MAX: f64 = 1e9;
@@ -140,7 +148,9 @@ const SAMPLING: &[Field] = &[
     ("frequency_penalty", May(Number)), ("presence_penalty", May(Number)),
     ("repetition_penalty", May(Between(1.0 / SCALE_MAX, SCALE_MAX))),
     ("logit_bias", May(Map(TOKEN_IDS_MAX, &TokenKey, &Number))),
-    ("structured_outputs", May(STRUCTURED_OUTPUTS)),
+    ("structured_outputs", May(STRUCTURED_OUTPUTS)), ("watermarking", May(Bool)),
+    ("stop_token_ids", May(List(STOP_TOKENS_MAX, &TokenId))),
+    ("include_stop_str_in_output", May(Bool)), ("skip_special_tokens", May(Bool)),
 ];
 
 const COMPLETION_OPTIONS: &[Field] = &[
@@ -150,6 +160,12 @@ const COMPLETION_OPTIONS: &[Field] = &[
     ("bad_words", May(List(BAD_WORDS_MAX, &Text))),
     ("response_format", May(RESPONSE_FORMAT)),
     ("add_special_tokens", May(Bool)),
+    ("truncate_prompt_tokens", May(Integer)),
+    ("truncation_side", May(Word(&["left", "right"]))),
+    ("echo", May(Bool)),
+    ("prompt_logprobs", May(Integer)),
+    ("return_token_ids", May(Bool)),
+    ("return_tokens_as_token_ids", May(Bool)),
 ];
 
 const CHAT_OPTIONS: &[Field] = &[
@@ -162,6 +178,7 @@ const CHAT_OPTIONS: &[Field] = &[
     ("thinking_token_budget", May(Integer)),
     ("add_generation_prompt", May(Bool)),
     ("continue_final_message", May(Bool)),
+    ("return_prompt_text", May(Bool)),
 ];
 
 #[rustfmt::skip]
@@ -182,7 +199,6 @@ const RESPONSE_OPTIONS: &[Field] = &[
         "file_search_call.results", "message.input_image.image_url", "reasoning.encrypted_content",
         "web_search_call.action.sources", "web_search_call.results",
     ])))),
-    // Nothing is ever dropped: a prompt that does not fit is refused.
     ("truncation", May(Word(&["auto", "disabled"]))),
     ("prompt", NEVER), ("context_management", Only("[]")),
     // vLLM's route would ignore these, though its others honour them.
@@ -230,21 +246,17 @@ const TEMPLATE: &[Field] =
 #[rustfmt::skip]
 const REFUSED: &[Field] = &[
     ("n", Only("1")), ("best_of", Only("1")), ("use_beam_search", Only("false")),
-    ("length_penalty", Only("1")), ("logprobs", Only("false")), ("top_logprobs", Only("0")),
+    ("logprobs", Only("false")), ("top_logprobs", Only("0")),
     ("prompt_logprobs", NEVER), ("logprob_token_ids", Only("[]")), ("echo", Only("false")),
-    ("suffix", Only("\"\"")), ("stop_token_ids", Only("[]")),
-    ("include_stop_str_in_output", Only("false")), ("skip_special_tokens", Only("true")),
-    ("spaces_between_special_tokens", Only("true")), ("truncate_prompt_tokens", NEVER),
+    ("suffix", Only("\"\"")), ("truncate_prompt_tokens", NEVER),
     ("truncation", Only("\"disabled\"")), ("truncation_side", NEVER),
     ("return_token_ids", Only("false")), ("return_prompt_text", Only("false")),
-    ("return_token_offsets", Only("false")), ("return_tokens_as_token_ids", Only("false")),
-    ("routed_experts_prompt_start", Only("0")), ("enable_response_messages", Only("false")),
+    ("return_tokens_as_token_ids", Only("false")), ("enable_response_messages", Only("false")),
     ("chat_template", NEVER), ("prompt_embeds", NEVER), ("priority", Only("0")),
     ("vllm_xargs", Only("{}")), ("kv_transfer_params", NEVER), ("ec_transfer_params", NEVER),
-    ("media_io_kwargs", Only("{}")), ("mm_processor_kwargs", Only("{}")), ("mm_payload", NEVER),
-    ("return_mm_kwargs", NEVER), ("request_id", NEVER), ("session_id", NEVER),
-    ("watermarking", NEVER), ("thinking_token_budget", NEVER), ("repetition_detection", NEVER),
-    ("stream_interval", Only("1")), ("tools", Only("[]")), ("functions", Only("[]")),
+    ("media_io_kwargs", Only("{}")), ("mm_processor_kwargs", Only("{}")),
+    ("thinking_token_budget", NEVER), ("repetition_detection", NEVER),
+    ("tools", Only("[]")), ("functions", Only("[]")),
     ("tool_choice", May(Word(&["none", "auto"]))), ("function_call", Only("\"none\"")),
     ("modalities", Only("[\"text\"]")), ("audio", NEVER), ("web_search_options", NEVER),
     ("previous_response_id", NEVER), ("previous_input_messages", NEVER), ("conversation", NEVER),
@@ -255,8 +267,12 @@ const REFUSED: &[Field] = &[
 pub(super) const CONTINUOUS_USAGE: Field = ("continuous_usage_stats", May(Bool));
 
 /// These are checked, and then a renderer has no use for them.
-pub(super) const UNTOLD: [&str; 5] =
-    ["stream_options", "include_reasoning", "n", "logprobs", "top_logprobs"];
+#[rustfmt::skip]
+pub(super) const UNTOLD: &[&str] = &[
+    "stream_options", "include_reasoning", "n", "logprobs", "top_logprobs", "echo", "prompt_logprobs",
+    "return_token_ids", "return_tokens_as_token_ids", "return_prompt_text", "skip_special_tokens",
+    "include_stop_str_in_output",
+];
 
 const EFFORT: Shape = Word(&["none", "minimal", "low", "medium", "high", "xhigh", "max"]);
 
@@ -264,7 +280,6 @@ const EFFORT: Shape = Word(&["none", "minimal", "low", "medium", "high", "xhigh"
 const SUMMARY: Shape = Word(&["auto", "concise", "detailed"]);
 
 const TOKENS: Shape = List(1 << 20, &TokenId);
-const BATCH_OF_ONE: Shape = List(1, &Either(&[Text, TOKENS]));
 
 // A conversation.
 

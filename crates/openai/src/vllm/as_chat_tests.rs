@@ -104,7 +104,9 @@ fn a_history_of_items_is_a_chat() {
             {"role": "user", "content": "More."},
         ],
     });
-    assert_eq!(told(RESPONSES, &body), Ok(history()));
+    let mut wanted = history();
+    wanted["truncate_prompt_tokens"] = json!(-1);
+    assert_eq!(told(RESPONSES, &body), Ok(wanted));
 }
 
 #[test]

@@ -45,11 +45,12 @@ async fn a_limit_is_held_against_the_context_that_vllm_has_now() {
     let context = Arc::new(AtomicU64::new(100));
     let vllm =
         Arc::new(Vllm::meet(vec![renderer(context.clone(), Arc::default()).await]).await.unwrap());
-    let model = Model::served_by("m", vllm.clone());
+    let model = Arc::new(Model::served_by("m", vllm.clone()));
     for (tokens, limit, served) in [
         (50, Some(70), None),
         (200, Some(150), Some(150)),
-        (200, Some(200), None),
+        (200, Some(200), Some(199)),
+        (200, Some(201), None),
         (9000, None, Some(8999)),
     ] {
         context.store(tokens, Ordering::Relaxed);
@@ -58,8 +59,8 @@ async fn a_limit_is_held_against_the_context_that_vllm_has_now() {
         let wait = WaitLimit { time: Duration::from_secs(60), error: Error::BUSY };
         let digest = BodyDigest::of(COMPLETIONS, body);
         let rendered = vllm.render(Tenant([0; 16]), wait, digest, &mut draft).await.unwrap();
-        let asked = vllm.ask(&model, DIALECTS[1], body, draft, &rendered);
-        assert_eq!(asked.ok().map(|it| it.0.max_tokens), served);
+        let asked = vllm.ask((model.clone(), Tenant([0; 16])), DIALECTS[1], body, draft, &rendered);
+        assert_eq!(asked.ok().map(|it| it.1.max_tokens), served);
         assert_eq!(model.context_tokens(), Some(tokens as usize));
     }
 }

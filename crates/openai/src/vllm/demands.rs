@@ -14,6 +14,7 @@ use crate::dialect::options::parsed;
 
 const CONTINUES: &str = "continue_final_message";
 
+#[derive(Default)]
 pub(super) struct Demands {
     /// `None` if it may call none.
     pub(super) calls: Option<Calls>,

@@ -58,13 +58,14 @@ pub(super) struct Prompt<'a> {
 }
 
 /// How one answer is parsed.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Plan {
     pub(crate) setup: Setup,
     pub(crate) marks: Marks,
     pub(crate) hides_reasoning: bool,
     /// The tokens that its reasoning may have.
     pub(crate) thinking_budget: Option<u64>,
+    /// For each prompt.
     pub(crate) choices: u8,
     pub(crate) logprobs: Option<WantedLogprobs>,
 }
@@ -267,6 +268,11 @@ impl Parsers {
 }
 
 impl Plan {
+    /// For a list of prompts, each with one plain text for an answer.
+    pub(crate) fn for_texts() -> Self {
+        Self { choices: 1, ..Self::default() }
+    }
+
     /// The answer is one text, which needs no parser while it is written.
     pub(super) fn is_plain(&self) -> bool {
         self.setup.is_all_content() && self.choices == 1 && self.logprobs.is_none()

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use baton_gateway::Error;
+use baton_gateway::{Code, Error};
 use baton_protocol::{LocalTime, TokenId};
 use baton_runtime::FRAME_BYTES_MAX;
 use serde::de::IgnoredAny;
@@ -32,7 +32,22 @@ pub(super) struct Rendered<'a> {
     pub(super) reasoning_parser_kwargs: Option<Box<RawValue>>,
 }
 
-impl Rendered<'_> {
+impl<'a> Rendered<'a> {
+    /// One for each of a body's prompts, and at least one.
+    pub(super) fn all(json: &'a [u8]) -> Result<Vec<(Self, SamplingParams)>, Error> {
+        let with_params = |it: Self| {
+            let params = serde_json::from_str(it.sampling_params.get()).ok()?;
+            Some((it, params))
+        };
+        let list = match json.first() {
+            Some(b'[') => serde_json::from_slice(json),
+            _ => serde_json::from_slice(json).map(|one| vec![one]),
+        };
+        let list = list.ok().filter(|it: &Vec<_>| !it.is_empty());
+        list.and_then(|it| it.into_iter().map(with_params).collect())
+            .ok_or(Code::Unavailable.because("vLLM's answer to a render is unreadable."))
+    }
+
     /// Has `baton_kv` follow the answer's reasoning in vLLM's place, if a grammar or a budget hangs on it.
     pub(super) fn hand_over_reasoning(&mut self, plan: &Plan, params: &SamplingParams) {
         let has_grammar = params.structured_outputs.is_some();
@@ -72,10 +87,23 @@ impl Rendered<'_> {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct SamplingParams {
-    pub(super) max_tokens: Option<u64>,
+    max_tokens: Option<u64>,
+    pub(super) temperature: Option<f64>,
+    pub(super) top_p: Option<f64>,
+    pub(super) presence_penalty: f64,
+    pub(super) frequency_penalty: f64,
     pub(super) structured_outputs: Option<Grammar>,
-    pub(super) min_tokens: u64,
+    pub(super) min_tokens: usize,
+    pub(super) stop_token_ids: Option<Vec<usize>>,
     pub(super) thinking_token_budget: Option<u64>,
+}
+
+impl SamplingParams {
+    /// vLLM has set a limit, or has lowered the client's to what its context and its operator allow. It
+    /// leaves out its default.
+    pub(super) fn max_tokens(&self) -> u64 {
+        self.max_tokens.unwrap_or(16)
+    }
 }
 
 #[derive(Deserialize)]
@@ -85,8 +113,6 @@ pub(super) struct Grammar {
 
 #[cfg(test)]
 mod tests {
-    use baton_gateway::Code;
-
     use super::*;
 
     #[test]

@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::allowed::TOKENIZE;
+use super::allowed::TOKENIZERS;
 use super::fields::{self, Draft};
 use crate::dialect::options::TOO_LONG;
 use crate::parse_queue::WaitLimit;
@@ -127,7 +127,7 @@ impl Renderers {
                 return Err(Error::HARMFUL);
             }
             let query = on_behalf_of(tenant, &draft.cache_salt);
-            let step = if draft.rendered_as == TOKENIZE { "" } else { "/render" };
+            let step = if TOKENIZERS.contains(&draft.rendered_as) { "" } else { "/render" };
             let time = draft.render_at.map(|it| format!("&time={}", it.0)).unwrap_or_default();
             let path = format!("{}{step}?{query}{time}", draft.rendered_as);
             let request = Bytes::from(std::mem::take(&mut draft.request));

@@ -13,11 +13,12 @@ use crate::dialect::options::{Count, parsed};
 use crate::dialect::{Ask, CHOICES_MAX, WantedLogprobs};
 
 /// As in OpenAI's API, and by default in vLLM.
-const TOP_LOGPROBS_MAX: u8 = 20;
+pub(super) const TOP_LOGPROBS_MAX: u8 = 20;
 
 /// A log crosses to another node in one frame, beside the names of its blocks and its sampling.
 const LOG_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
 
+#[derive(Default)]
 pub(super) struct Samples {
     pub(super) choices: u8,
     pub(super) logprobs: Option<WantedLogprobs>,
@@ -53,7 +54,11 @@ pub(super) fn fit_log((field, is_named): (&'static str, bool), ask: &Ask) -> Res
 }
 
 /// A field's value, which is the least of those allowed if it is absent.
-fn count(options: &Found, field: &'static str, allowed: RangeInclusive<u8>) -> Result<u8, Error> {
+pub(super) fn count(
+    options: &Found,
+    field: &'static str,
+    allowed: RangeInclusive<u8>,
+) -> Result<u8, Error> {
     let (least, most) = (*allowed.start(), *allowed.end());
     let Some(json) = find(options, field) else { return Ok(least) };
     let count = parsed(json).and_then(|Count(it)| u8::try_from(it).ok());

@@ -101,6 +101,8 @@ pub struct Client {
     pub cursor: Option<Cursor>,
     /// Those of the tokens that come next.
     logprobs: Vec<Logprob>,
+    /// The prompt's, from each connection.
+    pub scores: Vec<Vec<Logprob>>,
     pub ending: Option<Result<(), Error>>,
     pub cached_tokens: u32,
 }
@@ -571,6 +573,7 @@ impl Client {
             tokens: vec![],
             cursor: None,
             logprobs: vec![],
+            scores: vec![],
             ending: None,
             cached_tokens: 0,
         }
@@ -578,7 +581,11 @@ impl Client {
 
     fn hear(&mut self, update: Update) {
         match (update, &mut self.cursor) {
-            (Update::Start(start), cursor) => *cursor = Some(start),
+            (Update::Start(start), cursor) => {
+                *cursor = Some(start);
+                assert_eq!(self.logprobs.len(), self.chat.score_count());
+                self.scores.push(std::mem::take(&mut self.logprobs));
+            }
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
             (Update::Paused, Some(_)) => {}
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),

@@ -180,6 +180,8 @@ impl Fleet {
         self.run(5 * SECOND);
         let longest = self.clients.values().map(|it| &it.tokens).max_by_key(|it| it.len()).unwrap();
         assert!(self.clients.values().all(|it| longest.starts_with(&it.tokens)), "seed {seed}");
+        let scores = Vec::from_iter(self.clients.values().flat_map(|it| &it.scores));
+        assert!(scores.iter().all(|it| *it == scores[0]), "seed {seed}");
     }
 
     fn harmed_engines(&self) -> usize {
@@ -829,12 +831,16 @@ fn no_token_of_a_moved_stream_is_sent_before_the_table_knows() {
 }
 
 /// Any node restarts, and any link breaks or stalls, those to the table included.
-fn expect_one_answer_whatever_fails(seed: u64, mut more_faults: impl FnMut(&mut Fleet)) {
+fn expect_one_answer_whatever_fails(seed: u64, more_faults: impl FnMut(&mut Fleet)) {
+    expect_one_answer_to(chat(), seed, more_faults);
+}
+
+fn expect_one_answer_to(chat: Chat, seed: u64, mut more_faults: impl FnMut(&mut Fleet)) {
     let fleets = [&NODES[..], &PAIR, &LONE, &["g0", "g1", "p0", "p1", "d0", "d1", "d2"]];
     let names = fleets[seed as usize % fleets.len()];
     let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
     let gateways = names.iter().filter(|it| it.starts_with('g'));
-    let chat = Chat { max_tokens: random.random_range(20..1500), ..chat() };
+    let chat = Chat { max_tokens: random.random_range(20..1500), ..chat };
     let mut places = Vec::<Client>::new();
     let pause_max = random.random_range(2..80);
     fleet.lag_seed = Some(seed);
@@ -866,6 +872,15 @@ fn expect_one_answer_whatever_fails(seed: u64, mut more_faults: impl FnMut(&mut 
 #[test]
 fn whatever_fails_an_id_has_one_answer() {
     seeds().for_each(|seed| expect_one_answer_whatever_fails(seed, |_| {}));
+}
+
+#[test]
+fn whatever_fails_every_client_gets_the_same_scores_for_a_prompt() {
+    let mut scored = Chat { prompt: Prompt::new(chat().tenant, "", vec![HARMLESS; 5]), ..chat() };
+    scored.sampling.scores = Some(1);
+    let chats = [scored.clone(), with_logprobs(scored)];
+    seeds()
+        .for_each(|seed| expect_one_answer_to(chats[seed as usize / 4 % 2].clone(), seed, |_| {}));
 }
 
 /// The client hangs up and resumes, and a node is lost at any point of that.

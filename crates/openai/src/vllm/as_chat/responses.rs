@@ -69,6 +69,9 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
         Some(format) => body.put("response_format", &format),
         None => {}
     }
+    if body.take::<String>("truncation")?.is_some_and(|it| it == "auto") {
+        body.put("truncate_prompt_tokens", &-1);
+    }
     if let Some(effort) = body.take::<Reasoning>("reasoning")?.and_then(|it| it.effort) {
         body.put("reasoning_effort", &effort);
     }
