@@ -22,6 +22,7 @@ Only for Baton's own gateway and worker:
 link        the socket on which the engine takes the worker's orders, and reports each step
 jobs        those orders and reports in vLLM's terms
 chunks      how far each prompt may advance
+cached      what the engine's blocks and its pool have, by the gateway's names
 secret      what a worker must prove to use the link
 stats       its requests in vLLM's metrics
 engine      how vLLM's engine refuses, ends and pauses their requests

@@ -61,8 +61,10 @@ class Chunks:
         scheduler.kv_cache_manager.allocate_slots, scheduler.schedule = allocate_slots, schedule
 
     def allow(self, request: Request, tokens: int) -> None:
-        self._allowed[request] = self._allowed.get(request, 0) + tokens
-        self._under_way.add(request)
+        """Without chunked prefill, which some models cannot have, it is computed whole."""
+        if self._scheduler.scheduler_config.enable_chunked_prefill:
+            self._allowed[request] = self._allowed.get(request, 0) + tokens
+            self._under_way.add(request)
 
     def lend(self, tokens: int | None) -> None:
         self._lent = tokens

@@ -19,8 +19,8 @@ from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.request import Request
 
+from .params import JOB_PREFIX
 from .renders import leave_grammars_to_trials
-from .stats import JOB_PREFIX
 
 # An `Event` of `crates/vllm/src/worker/link.rs`, as serde writes it.
 Event = dict[str, object] | str

@@ -22,6 +22,7 @@ from typing import Any
 from vllm.v1.engine import EngineCoreOutputs, EngineCoreRequestType
 from vllm.v1.request import Request, RequestStatus
 
+from .cached import Cached
 from .chunks import Chunks
 from .hooks import LISTEN, find
 from .jobs import Event, Inputs, Rejected, events_of
@@ -60,11 +61,13 @@ class Links:
     def __init__(
         self,
         core: Any,
+        cached: Cached,
         chunks: Chunks,
         promises: Promises,
         hand_off: Callable[[Request], dict[str, Any] | None],
     ) -> None:
         self._core, self._chunks, self._promises, self._cut = core, chunks, promises, hand_off
+        self._cached = cached
         self._inputs: Inputs | None = None
         self._ports: dict[str, int] = {}
         self._links: set[Link] = set()
@@ -219,7 +222,10 @@ class Links:
         for request, event in self._chunks.take_ended():
             link, job = self._jobs[request.request_id]
             link.events.append((job, event))
+        reports = self._cached.take_reports()
         for link in self._links:
+            for report in reports:
+                link.send(report, [])
             link.flush()
 
 

@@ -19,6 +19,9 @@ WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample", "baton_holder", "
 WORKERS_KEYS |= {"baton_stream", "baton_tenant", "baton_pauses", "baton_yields_to"}
 WORKERS_KEYS |= {"baton_batch", "baton_weight", "baton_promise", LOGGED}
 
+# Of the ids of the requests that come over the engine link. The API server begins its own otherwise.
+JOB_PREFIX = "baton-job-"
+
 # The sidecar parses the address.
 ADDRESS = re.compile(r"[0-9a-f.:\[\]]{1,64}")
 SALT = re.compile(r"[0-9a-f]{0,64}")

@@ -129,6 +129,8 @@ class Sidecar:
             pool = torch.frombuffer(mmap.mmap(file.fileno(), 0), dtype=torch.uint8)
         self._pool = pool.view(self.pages, hello["stride"])
         self.is_wanted = True
+        self.is_followed = self._has_reported = False
+        self._labels: dict[Future[Pages], list[str]] = {}
         self._ids = itertools.count()
         self._lock, self._sending = threading.Lock(), threading.Lock()
         # None once it has died.
@@ -180,7 +182,8 @@ class Sidecar:
         return self._ask(op="complete", names=names, source=source, promise=promise)
 
     def release(self, id: int) -> None:
-        self._take(id)
+        if future := self._take(id):
+            self._labels.pop(future, None)
         self._send(op="release", id=id)
 
     def listen(self) -> str:
@@ -209,14 +212,29 @@ class Sidecar:
             for future in unanswered.values():
                 future.set_exception(_dead())
 
-    def _ask(self, **order: object) -> tuple[int, Future[Pages]]:
+    def take_slots(self) -> tuple[bool, dict[int, int | None]] | None:
+        """Whether this is the first call, and the label of each page that was answered since the last."""
+        is_first = self.is_followed and not self._has_reported
+        self._has_reported = self.is_followed
+        slots: dict[int, int | None] = {}
+        for answer in [it for it in [*self._labels] if it.done()]:
+            ids = [] if answer.exception() else answer.result().ids
+            pages = zip(ids, self._labels.pop(answer), strict=False)
+            slots |= {id: int(it) if it else None for id, it in pages if id is not None}
+        return (is_first, slots) if is_first or slots else None
+
+    def _ask(self, names: list[str], **order: object) -> tuple[int, Future[Pages]]:
         id, future = next(self._ids), Future[Pages]()
+        parts = [it.partition(" ") for it in names]
+        order["names"] = [it[0] for it in parts]
         with self._lock:
             if self._unanswered is None:
                 future.set_exception(_dead())
             else:
                 self._unanswered[id] = future
         self._send(id=id, **order)
+        if self.is_followed:
+            self._labels[future] = [it[2] for it in parts]
         return id, future
 
     def _take(self, id: int) -> Future[Pages] | None:

@@ -6,9 +6,7 @@ from vllm.v1.engine import FinishReason
 from vllm.v1.metrics.stats import PrefillStats, RequestStateStats
 
 from .hooks import find
-
-# Of the request ids of jobs. Those that the API server makes begin otherwise.
-JOB_PREFIX = "baton-job-"
+from .params import JOB_PREFIX
 
 
 def count_jobs(processor: Any) -> None:

@@ -17,7 +17,7 @@ from baton_kv.versions import VERSIONS
 
 # These start one vLLM between them. `BATON_VLLM_VERSION` runs any other test on a later version.
 ON_EVERY_VERSION = ["test_one_vllm.py", "test_layout.py", "test_grammars.py"]
-ON_EVERY_VERSION += ["test_reasoning.py", "test_tags.py", "test_values.py"]
+ON_EVERY_VERSION += ["test_reasoning.py", "test_tags.py", "test_values.py", "test_link.py"]
 ON_EVERY_VERSION += ["test_segments.py::test_ids_equal_vllms_wherever_a_prompt_is_cut[smollm2]"]
 
 

@@ -150,6 +150,13 @@ mod tests {
         assert_eq!(Secret::new("//x").replace("salt //x\n//x\nnew\n"), Ok(()));
     }
 
+    /// `python/tests/test_link.py` has the same.
+    #[test]
+    fn the_connector_makes_the_same_proofs() {
+        let secret = Secret::from(Keys::parse("salt old\nnew\nold\n").unwrap());
+        assert_eq!(secret.fingerprints(), ["40f4", "c8a8"]);
+    }
+
     #[test]
     fn secrets_change_and_hashes_do_not() {
         let secret = Secret::new("old");

@@ -117,6 +117,7 @@ impl Vllm {
             page_bytes: None,
             block_tokens: 16,
             streams_max: 256,
+            takes_whole_prompts: false,
             pass_cost: cost,
             step_cost: cost,
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_policy::lending::Loan;
-use baton_protocol::{Class, PerClass};
+use baton_protocol::{CONTEXT_TOKENS_MAX, Class, PerClass};
 
 use super::cost::Cost;
 
@@ -20,6 +20,7 @@ const LENT_STEPS: u32 = 8;
 #[derive(Default)]
 pub(super) struct Chunks {
     pub(super) block_tokens: usize,
+    pub(super) are_whole_prompts: bool,
     pub(super) expects_interactive: bool,
     /// How many tokens a step can have, if the engine has streams.
     pub(super) lent_tokens: Option<usize>,
@@ -47,6 +48,9 @@ impl Chunks {
     }
 
     pub(super) fn tokens(&self, cost: &Cost) -> PerClass<usize> {
+        if self.are_whole_prompts {
+            return PerClass { interactive: CONTEXT_TOKENS_MAX, batch: CONTEXT_TOKENS_MAX };
+        }
         let within = |time: Duration, step_tokens: usize| {
             let steps = time.div_duration_f64(cost.of_one_more()) / step_tokens as f64;
             (steps as u16).max(1) as usize * step_tokens

@@ -73,7 +73,7 @@ impl Lender {
         if tokens.is_some_and(|it| !decode.leaves_room_for(it, &[])) {
             return Err(Refusal::NoRoomYet);
         }
-        decode.reserve(now, owner, reserve, outbox)
+        decode.reserve(now, owner, reserve, &prefill.cache.pool, outbox)
     }
 
     /// Whether a step that ends now has had a part of a prompt.

@@ -34,6 +34,31 @@ pub enum Order {
 pub enum Report {
     /// All that has come of one step of the engine.
     Step(Vec<(Job, Event)>),
+    /// It comes before the report of the step that made these changes.
+    Cached(Cached),
+}
+
+/// Changes to one of an engine's caches. Each is an array of slots, and a slot holds one block.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Cached {
+    /// It is the pool in host memory, from which other workers can fetch too.
+    pub is_pool: bool,
+    /// It lost everything before these changes.
+    pub is_emptied: bool,
+    pub groups: Vec<Group>,
+    /// Each with its new label, if it has one: the [short](BlockHash::short) name of the prefix that ends
+    /// with its block, XOR the number of its group.
+    pub slots: Vec<(u32, Option<u64>)>,
+}
+
+/// Layers that share their blocks. A prefix is cached if each group has the block with which it ends.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Group {
+    pub number: u64,
+    /// Of a block.
+    pub tokens: usize,
+    /// It needs every earlier block too, as full attention does.
+    pub needs_all: bool,
 }
 
 /// `salt` is the name of the first block, which no other tenant or `cache_salt` has.

@@ -405,6 +405,7 @@ mod tests {
             page_bytes: None,
             block_tokens: 1,
             streams_max: 1,
+            takes_whole_prompts: false,
             pass_cost: Default::default(),
             step_cost: Default::default(),
             tier: Default::default(),

@@ -33,8 +33,6 @@ pub(super) struct Stream {
     /// Those of the tokens that vLLM is about to report.
     pub(super) logprobs: Vec<Logprob>,
     pub(super) salt: BlockHash,
-    /// The names of the blocks that it began with, until vLLM has them.
-    pub(super) blocks: Vec<BlockHash>,
     pub(super) is_suspect: bool,
     /// These streams stand still for as long as it lasts, even if the others leave.
     pub(super) pauses: Vec<Owner>,

@@ -48,6 +48,7 @@ fn engine(streams_max: usize) -> Engine {
         page_bytes: None,
         block_tokens: 10,
         streams_max,
+        takes_whole_prompts: false,
         pass_cost: cost(1),
         step_cost: cost(10),
         tier: Tier::default(),
@@ -102,6 +103,13 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
 fn pull(attempt: u8, log: &[TokenId]) -> Call {
     let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
     Call::Pull { attempt, prompt, log: log.to_vec(), handle: "{}".into(), is_suspect: false }
+}
+
+/// Says that slots from `first` on now have the blocks of 16 tokens with those names.
+fn cached(is_pool: bool, first: u32, names: &[BlockHash]) -> Report {
+    let groups = vec![Group { number: 0, tokens: 16, needs_all: true }];
+    let slots = (first..).zip(names.iter().map(|it| Some(it.short()))).collect();
+    Report::Cached(Cached { is_pool, is_emptied: false, groups, slots })
 }
 
 fn actions(worker: &mut Worker) -> Vec<Action> {

@@ -85,7 +85,7 @@ pub(super) async fn read(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Re
     socket.read_exact(&mut bytes).await?;
     let (json, words) = bytes.split_at(json_bytes as usize);
     let mut report = serde_json::from_slice(json)?;
-    let Report::Step(events) = &mut report;
+    let Report::Step(events) = &mut report else { return Ok(report) };
     for (_, event) in events.iter_mut() {
         if let Event::Tokens(tokens, Some(Finish::Stop)) = event
             && let Some(last) = tokens.last_mut()
@@ -109,7 +109,7 @@ mod tests {
     async fn events_in(json: &str, words: &[u32]) -> io::Result<String> {
         let bytes = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
         let frame = [bytes(&[json.len() as u32, words.len() as u32]), json.into(), bytes(words)];
-        let Report::Step(events) = read(&mut &frame.concat()[..]).await?;
+        let Report::Step(events) = read(&mut &frame.concat()[..]).await? else { unreachable!() };
         Ok(format!("{events:?}"))
     }
 

@@ -1,4 +1,4 @@
-//! A prompt is priced by what vLLM is likely to have cached.
+//! A prompt is priced by what the engine has cached.
 
 use super::shares::Bench;
 use super::*;
@@ -6,13 +6,21 @@ use super::*;
 const SALT: &str = "";
 
 /// Its first `shared` tokens are the same in every prompt, and ten more are its own.
-fn ask(bench: &mut Bench, attempt: u8, tenant: u8, salt: &str, shared: usize) -> bool {
+fn order(attempt: u8, tenant: u8, salt: &str, shared: usize) -> Prefill {
     let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
     let tokens = [vec![TokenId(0); shared], vec![TokenId(attempt.into()); 10]].concat();
     let mut blocks = Vec::from_iter(BlockHash::root(usual.tenant, salt).chain(&tokens));
     // The bench finds a tenant's cache by this.
     blocks[0].0[0] = tenant;
-    bench.order(Prefill { tokens, blocks, ..usual })
+    Prefill { tokens, blocks, ..usual }
+}
+
+fn ask(bench: &mut Bench, attempt: u8, tenant: u8, salt: &str, shared: usize) -> bool {
+    bench.order(order(attempt, tenant, salt, shared))
+}
+
+fn names(shared: usize) -> Vec<BlockHash> {
+    order(0, 0, SALT, shared).blocks[..shared / 16].to_vec()
 }
 
 fn having_computed(shared: usize) -> Bench {
@@ -20,6 +28,7 @@ fn having_computed(shared: usize) -> Bench {
     assert!(ask(&mut bench, 1, 0, SALT, shared));
     while bench.compute() {}
     bench.cached[0] = shared;
+    bench.worker.report(bench.now, cached(false, 0, &names(shared)));
     bench
 }
 
@@ -104,13 +113,32 @@ fn a_hint_is_private_to_its_tenant_and_salt() {
 }
 
 #[test]
-fn cancelled_prompts_leave_no_hint_and_push_others_out() {
-    let mut bench = having_computed(4000);
-    for salt in 0..POOL_TOKENS / 100 {
-        assert!(!is_hinted(&mut bench, 1, &salt.to_string(), 400));
+fn a_prefix_ends_at_its_first_block_that_no_slot_has() {
+    let (mut worker, names) = (worker(Role::Prefill), names(160));
+    let other = [BlockHash([9; 16])];
+    for (report, tokens) in [
+        (cached(false, 0, &names), 160),
+        (cached(false, 20, &names[4..5]), 160),
+        (cached(false, 4, &other), 160),
+        (cached(false, 20, &other), 64),
+        (cached(true, 0, &names[4..7]), 112),
+        (cached(false, 0, &other), 0),
+    ] {
+        worker.report(NOW, report);
+        assert_eq!(worker.prefill.cache.cached_tokens(&names, 170), tokens);
     }
-    assert!(!is_hinted(&mut bench, 0, SALT, 4000));
-    assert!((0..20).all(|_| !is_hinted(&mut bench, 2, SALT, 400)));
+}
+
+#[test]
+fn a_prefix_of_a_recurrent_model_ends_with_a_state() {
+    let (mut worker, names) = (worker(Role::Prefill), names(160));
+    let Report::Cached(mut blocks) = cached(false, 0, &names) else { unreachable!() };
+    blocks.groups.push(Group { number: 1, tokens: 32, needs_all: false });
+    blocks.slots.extend([1, 7].map(|place| (100 + place, Some(names[place as usize].short() ^ 1))));
+    worker.report(NOW, Report::Cached(blocks));
+    let found =
+        [170, 129, 128, 32].map(|tokens| worker.prefill.cache.cached_tokens(&names, tokens));
+    assert_eq!(found, [128, 128, 32, 0]);
 }
 
 #[test]
@@ -122,7 +150,7 @@ fn a_new_vllm_has_nothing_cached() {
 }
 
 #[test]
-fn a_wrong_hint_fails_nothing_and_is_not_repeated() {
+fn a_wrong_hint_fails_nothing() {
     let mut bench = having_computed(8000);
     bench.has_prefix_cache = false;
     assert!((2..=3).all(|it| ask(&mut bench, it, 0, SALT, 8000)));
@@ -130,21 +158,4 @@ fn a_wrong_hint_fails_nothing_and_is_not_repeated() {
     let (staged_at, cached) = bench.staged(3).unwrap();
     let progress = bench.replies.iter().rfind(|(_, it)| matches!(it, Reply::Progress { .. }));
     assert!(cached == 0 && !bench.has_failed() && progress.unwrap().0 + TICK >= staged_at);
-
-    assert!(ask(&mut bench, 4, 0, SALT, 8000));
-    while bench.compute() {}
-    assert!(!is_hinted(&mut bench, 0, SALT, 8000));
-}
-
-#[test]
-fn hints_are_used_again_once_vllm_has_a_hit() {
-    let mut bench = having_computed(4000);
-    for attempt in [2, 3] {
-        bench.cached[0] = 0;
-        assert!(ask(&mut bench, attempt, 0, SALT, 4000));
-        while bench.compute() {}
-    }
-    bench.cached[0] = 4000;
-    assert!(ask(&mut bench, 4, 0, SALT, 4000) && bench.compute());
-    assert!(is_hinted(&mut bench, 0, SALT, 4000));
 }

@@ -392,6 +392,14 @@ fn with_no_prefix_cache_a_long_prompt_is_not_computed_again_for_each_chunk() {
 }
 
 #[test]
+fn an_engine_with_no_chunked_prefill_has_time_for_a_whole_prompt() {
+    let mut bench = Bench::new();
+    bench.worker.engine_found(Engine { takes_whole_prompts: true, ..engine(256) });
+    assert!(bench.ask(0, 0, 9000) && bench.compute());
+    assert!(bench.staged(0).is_some() && !bench.has_failed());
+}
+
+#[test]
 fn a_hung_vllm_gives_its_prompts_back_and_takes_none_until_it_answers() {
     let mut bench = Bench::new();
     assert!(bench.ask(0, 0, 100));

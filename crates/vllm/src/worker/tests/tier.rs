@@ -35,8 +35,7 @@ fn decode_after_a_turn(tier_tokens: u64) -> Worker {
     assert_eq!(grant(&mut decode, 1, 0, 2000).held_pages, 0);
     decode.call(NOW, GATEWAY, pull(1, &[]));
     decode.handle(NOW, Job(1), Event::Tokens(vec![TokenId(0); 96], Some(Finish::Stop)));
-    let blocks = conversation(0, 2096).1.split_off(2000 / BLOCK_TOKENS);
-    decode.decode.name_answer(2000 / BLOCK_TOKENS, &blocks);
+    decode.report(NOW, cached(tier_tokens > 0, 0, &conversation(0, 2080).1));
     decode
 }
 

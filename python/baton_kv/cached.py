@@ -1,0 +1,86 @@
+"""Tells Baton's worker what is cached, in vLLM's blocks and in the sidecar's pool.
+
+Both are arrays of *slots*, and whatever takes a slot evicts what was in it. So a report gives each
+slot that has changed, with its *label*: the gateway's name for the prefix that ends in that block.
+"""
+
+from array import array
+from collections.abc import Iterable
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from blake3 import blake3
+from vllm.v1.request import Request
+
+from .cuts import Groups, Kind
+from .hooks import find
+from .params import JOB_PREFIX
+
+# Of the gateway's blocks. `crates/protocol/src/blocks.rs` names them.
+NAMED_TOKENS = 16
+
+Slots = dict[int, int | None]
+_chains: WeakKeyDictionary[Request, list[bytes]] = WeakKeyDictionary()
+
+
+def label(request: Request, end: int, group: int) -> int | None:
+    """A job's `cache_salt` is the name of its first block, and each next name follows from the last."""
+    if not request.request_id.startswith(JOB_PREFIX) or end % NAMED_TOKENS:
+        return None
+    if (chain := _chains.get(request)) is None:
+        chain = _chains[request] = [bytes.fromhex(request.cache_salt or "")]
+    for start in range(len(chain) * NAMED_TOKENS, end, NAMED_TOKENS):
+        ids = array("I", request.all_token_ids[start : start + NAMED_TOKENS])
+        chain.append(blake3(ids.tobytes(), key=chain[-1] + bytes(16)).digest(16))
+    return int.from_bytes(chain[end // NAMED_TOKENS - 1][:8], "little") ^ group
+
+
+class Cached:
+    def __init__(self, blocks: Any, groups: Groups) -> None:
+        """`blocks` is vLLM's `BlockPool`."""
+        self._groups = [
+            {"number": it.number, "tokens": it.block_tokens, "needs_all": it.kind is Kind.FULL}
+            for it in groups.all
+            if it.is_cached
+        ]
+        # By whether they are of the pool.
+        self._changed: dict[bool, Slots] = {False: {}, True: {}}
+        self._emptied: set[bool] = set()
+        names = "request", "blocks", "num_cached_blocks", "num_full_blocks", "kv_cache_group_id"
+        cache, take = find(blocks, "cache_full_blocks", *names), find(blocks, "get_new_blocks")
+
+        def cache_full_blocks(**named: Any) -> None:
+            cache(**named)
+            request, table, first, last, group = map(named.__getitem__, names)
+            for place in range(first, last):
+                if table[place].block_hash is not None:
+                    end = (place + 1) * named["block_size"]
+                    self._changed[False][table[place].block_id] = label(request, end, group)
+
+        def get_new_blocks(*arguments: Any, **named: Any) -> Any:
+            taken = take(*arguments, **named)
+            self._changed[False] |= {it.block_id: None for it in taken}
+            return taken
+
+        blocks.cache_full_blocks, blocks.get_new_blocks = cache_full_blocks, get_new_blocks
+
+    def empty(self, stores: Iterable[bool] = (False, True)) -> None:
+        for is_pool in stores:
+            self._changed[is_pool] = {}
+            self._emptied.add(is_pool)
+
+    def follow_pool(self, is_new: bool, slots: Slots) -> None:
+        self.empty([True] * is_new)
+        self._changed[True] |= slots
+
+    def take_reports(self) -> list[dict[str, object]]:
+        """Each is a `Report` of `crates/vllm/src/worker/link.rs`."""
+        reports: list[dict[str, object]] = []
+        for is_pool, slots in self._changed.items():
+            if slots or is_pool in self._emptied:
+                store = {"is_pool": is_pool, "is_emptied": is_pool in self._emptied}
+                changes = store | {"groups": self._groups, "slots": [*slots.items()]}
+                reports.append({"Cached": changes})
+                slots.clear()
+        self._emptied.clear()
+        return reports
