@@ -69,8 +69,8 @@ impl Lender {
             return Err(Refusal::Busy);
         }
         // The engine puts other prompts aside for the one that it is computing, so only the longest counts.
-        let tokens = for_others().map(|it| it.length + reserve.tokens as usize).max();
-        if tokens.is_some_and(|it| !decode.leaves_room_for(it, &[])) {
+        let longest = for_others().map(|it| it.length as u32).max();
+        if longest.is_some_and(|it| !decode.leaves_room_for(&[it, reserve.tokens], &[])) {
             return Err(Refusal::NoRoomYet);
         }
         decode.reserve(now, owner, reserve, &prefill.cache.pool, outbox)

@@ -363,3 +363,15 @@ fn a_worker_whose_steps_are_still_quick_counts_the_streams_that_slower_ones_woul
         "two of eight streams, at half of the objective: {share}"
     );
 }
+
+#[test]
+fn a_prompt_needs_a_place_in_the_batch_and_keeps_it_and_its_blocks_from_a_first_stream() {
+    let mut bench = Bench::new(Role::Decode);
+    bench.worker.engine_found(engine(2));
+    assert_eq!(bench.refusal(Call::Prefill(order(9, 7000, 20_000))), None);
+    assert_eq!(bench.refusal(long_stream(1, 4000)), Some(Refusal::NoRoomYet));
+    assert_eq!([1, 2].map(|it| bench.refusal(reserve(it, 0))), [None, Some(Refusal::NoRoomYet)]);
+    bench.refusal(Call::Abort(AttemptId(9)));
+    assert_eq!(bench.refusal(reserve(2, 0)), None);
+    assert_eq!(bench.refusal(Call::Prefill(order(8, 100, 20_000))), Some(Refusal::NoRoom));
+}
