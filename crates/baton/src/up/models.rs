@@ -53,7 +53,8 @@ impl Models {
         !self.vllm_model.is_empty()
     }
 
-    pub(super) fn plan(&self) -> Result<Vec<PlannedModel>> {
+    /// Each vLLM has so many workers.
+    pub(super) fn plan(&self, ranks: u16) -> Result<Vec<PlannedModel>> {
         let count = match self.served_model_name.len() {
             0 => self.vllm_model.len().max(1),
             names => names,
@@ -78,8 +79,8 @@ impl Models {
                 name,
                 is_named: count > 1 || !self.served_model_name.is_empty(),
                 weights,
-                prefill: *nth_of("--prefill", &self.prefill, index, count)?,
-                decode: *nth_of("--decode", &self.decode, index, count)?,
+                prefill: nth_of("--prefill", &self.prefill, index, count)?.saturating_mul(ranks),
+                decode: nth_of("--decode", &self.decode, index, count)?.saturating_mul(ranks),
             });
         }
         Ok(models)

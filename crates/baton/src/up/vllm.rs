@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 use std::{env, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use baton_admin::call_admin;
 use baton_protocol::{Role, TtftObjective};
 use serde_json::Value;
@@ -30,18 +31,30 @@ pub(super) fn free_url() -> io::Result<String> {
     Ok(format!("http://{}", TcpListener::bind((Ipv4Addr::new(127, b, c, d), 0))?.local_addr()?))
 }
 
-/// Gives the worker at `place` its part of the machine: a GPU, or a share of the cores. Returns flags for vLLM.
+/// How many engines a vLLM with those flags has. Each gets a worker.
+pub(super) fn data_parallel_size(flags: &[String]) -> Result<u16> {
+    let words = Vec::from_iter(flags.iter().flat_map(|it| it.splitn(2, '=')));
+    let is_size =
+        |it: &&[&str]| matches!(&*it[0].replace('_', "-"), "-dp" | "--data-parallel-size");
+    let Some(&[flag, size]) = words.windows(2).rfind(is_size) else { return Ok(1) };
+    let ranks = size.parse().ok().filter(|&it| it > 0);
+    ranks.with_context(|| format!("{flag} {size}: must be a number of ranks"))
+}
+
+/// Gives the vLLM of the workers at `places` its part of the machine: a GPU each, or a share of the
+/// cores. Returns flags for it.
 pub(super) fn share_machine(
     command: &mut Command,
-    place: usize,
+    places: Range<usize>,
     workers: usize,
 ) -> Vec<&'static str> {
     let has_gpus = Path::new("/dev/nvidiactl").exists() || Path::new("/dev/kfd").exists();
     let threads =
         (thread::available_parallelism().map_or(1, usize::from) / (2 * workers)).clamp(1, 8);
-    let (place, threads) = (place.to_string(), threads.to_string());
+    let (gpus, threads) =
+        (Vec::from_iter(places.map(|it| it.to_string())).join(","), threads.to_string());
     let defaults: &[_] = if has_gpus {
-        &[("CUDA_VISIBLE_DEVICES", &*place)]
+        &[("CUDA_VISIBLE_DEVICES", &*gpus)]
     } else {
         &[
             ("VLLM_CPU_OMP_THREADS_BIND", "nobind"),

@@ -73,13 +73,14 @@ pub fn start(
 pub async fn attend(
     driver: Driver<WorkerShell>,
     secret: Secret,
+    data_parallel_rank: Option<u16>,
     mut nic_started: impl FnMut(u32),
 ) -> io::Error {
     let (vllm, stages) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.stages));
     let mut has_served = false;
     loop {
         wait_for_health(&vllm, &driver).await;
-        let Some(met) = meet(&vllm, &secret, stages).await else { continue };
+        let Some(met) = meet(&vllm, data_parallel_rank, &secret, stages).await else { continue };
         let (engine, socket, description) = match met {
             Ok(found) => found,
             Err(error) if !has_served && is_healthy(&vllm).await => return error,
@@ -159,11 +160,13 @@ async fn follow(
 /// It takes as long as vLLM is healthy. One that is stopping may never answer, and waits for its callers to go.
 async fn meet(
     vllm: &Server,
+    data_parallel_rank: Option<u16>,
     secret: &Secret,
     stages: Stages,
 ) -> Option<io::Result<(Engine, Socket, Description)>> {
     let ask = async {
-        let description: Description = client::get(vllm, "/baton/engine").await?;
+        let query = data_parallel_rank.map(|it| format!("?rank={it}")).unwrap_or_default();
+        let description: Description = client::get(vllm, &format!("/baton/engine{query}")).await?;
         let (engine, socket) = description.measure(vllm, secret, stages).await?;
         Ok((engine, socket, description))
     };
