@@ -20,6 +20,7 @@ from clients import CLOSE, Answer, Json, ask_plain
 from fleet import (
     HTTP,
     PATIENCE_S,
+    PROGRAMS,
     SECRET,
     WHEEL,
     Metrics,
@@ -80,6 +81,26 @@ class Table(Node):
         super().wait_until_ready()
         confirm = [BATON, "ids", "confirm", "--none-lost", self.flag]
         subprocess.run(confirm, env=self.environment, check=True)
+
+
+class Up(Vllm):
+    """`baton up`, in a vLLM's environment. Its objectives are lax, since nothing is timed with it."""
+
+    def __init__(self, logs: Path, flags: str, *vllm_flags: str) -> None:
+        super().__init__("up", logs, secret=None)
+        self.file = logs / "state" / "fleet.json"
+        self.command = f"""
+            {BATON} up --engine vllm {flags} --port 0
+            --state-dir {self.file.parent} --ttft-objective 5m --itl-objective 30s --
+        """.split() + list(vllm_flags)
+        self.environment["PATH"] += f":{PROGRAMS}"
+
+    def wait_until_ready(self) -> None:
+        wait_until(lambda: self.process.poll() is not None or self.file.exists(), "it was up")
+        assert self.file.exists(), self.log()[-6000:]
+        self.fleet = json.loads(self.file.read_text())
+        self.nodes = self.fleet["nodes"]
+        self.url = self.api = self.nodes[0]["url"]
 
 
 @dataclass

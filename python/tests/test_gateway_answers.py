@@ -6,35 +6,22 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import gateway
 import openai
 import pytest
 from clients import Json, ask, at_once, chat, salted, user, varied
 from fleet import HTTP, MODEL, PATIENCE_S, Metrics, Vllm, running, wait_until
-from gateway import BATON, CITY, Judge, Stream, plainly
+from gateway import CITY, Judge, Stream, plainly
 from transformers import AutoTokenizer
 
 TOOL = {"type": "function", "function": {"name": "weather", "parameters": CITY, "strict": True}}
 
 
-class Up(Vllm):
-    """It has a vLLM's environment. Its objectives are lax, since nothing is timed here."""
-
+class Up(gateway.Up):
     def __init__(self, logs: Path) -> None:
-        super().__init__("up", logs, secret=None)
-        self.file = logs / "state" / "fleet.json"
-        self.command = f"""
-            {BATON} up --engine vllm --model {MODEL} --served-model-name model --port 0
-            --state-dir {self.file.parent} --ttft-objective 5m --itl-objective 30s
-            -- --max-model-len 1024 --kv-cache-memory-bytes 500M
-            --enable-auto-tool-choice --tool-call-parser hermes
-        """.split()
-        self.environment["PATH"] += f":{MODEL.parent}/venv/bin"
-
-    def wait_until_ready(self) -> None:
-        wait_until(lambda: self.process.poll() is not None or self.file.exists(), "it was up")
-        assert self.file.exists(), self.log()[-6000:]
-        self.fleet = json.loads(self.file.read_text())
-        self.api = self.fleet["nodes"][0]["url"]
+        flags = "--max-model-len 1024 --kv-cache-memory-bytes 500M --enable-auto-tool-choice"
+        model = f"--model {MODEL} --served-model-name model"
+        super().__init__(logs, model, *flags.split(), "--tool-call-parser=hermes")
 
     def client(self, tenant: str = "tenant") -> openai.OpenAI:
         # On a busy machine, vLLM may be too slow to render a request, and then it is told `busy`.

@@ -3,7 +3,6 @@
 The second has random weights, so its answers are nonsense. A plain vLLM gives the same nonsense.
 """
 
-import json
 import os
 import signal
 from collections.abc import Iterator
@@ -14,7 +13,7 @@ import pytest
 import torch
 from clients import Json, ask, chat, salted
 from fleet import HTTP, MODEL, Vllm, running, wait_until
-from gateway import BATON, Stream, plainly
+from gateway import Stream, Up, plainly
 from tokenizers import ByteLevelBPETokenizer
 from transformers import LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
 
@@ -46,30 +45,10 @@ def tiny_model(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return folder
 
 
-class Up(Vllm):
-    """It has a vLLM's environment. Its objectives are lax, since nothing is timed here."""
-
-    def __init__(self, logs: Path, tiny_model: Path) -> None:
-        super().__init__("up", logs, secret=None)
-        self.file = logs / "state" / "fleet.json"
-        self.command = f"""
-            {BATON} up --engine vllm --model {MODEL} --served-model-name smol
-            --model {tiny_model} --served-model-name tiny --port 0
-            --state-dir {self.file.parent} --ttft-objective 5m --itl-objective 30s
-            -- --kv-cache-memory-bytes 400M
-        """.split()
-        self.environment["PATH"] += f":{MODEL.parent}/venv/bin"
-
-    def wait_until_ready(self) -> None:
-        wait_until(lambda: self.process.poll() is not None or self.file.exists(), "it was up")
-        assert self.file.exists(), self.log()[-6000:]
-        self.nodes = json.loads(self.file.read_text())["nodes"]
-        self.api = self.nodes[0]["url"]
-
-
 @pytest.fixture(scope="module")
 def up(logs: Path, tiny_model: Path) -> Iterator[Up]:
-    with running(up := Up(logs, tiny_model)):
+    models = f"--model {MODEL} --served-model-name smol --model {tiny_model} --served-model-name tiny"
+    with running(up := Up(logs, models, "--kv-cache-memory-bytes=400M")):
         yield up
 
 
