@@ -450,7 +450,7 @@ mod tests {
         let driver =
             start(PREFILL, ServedModel::default(), server_that_says(vllm).await, None, false)
                 .unwrap();
-        tokio::spawn(attend(driver.clone(), Secret::new(""), drop));
+        tokio::spawn(attend(driver.clone(), Secret::new(""), None, drop));
         let (mut link, _) = links.accept().await.unwrap();
         link.write_all(&[1; 33]).await.unwrap();
         let staged = r#"{"Step": [[0, {"Staged": {"cached_tokens": 0, "handle": ""}}]]}"#;
@@ -489,7 +489,7 @@ mod tests {
             _ = copy(&mut call, &mut sink()).await;
         };
         let secret = Secret::new("");
-        let both = async { tokio::join!(meet(&vllm, &secret, PREFILL), stop) };
+        let both = async { tokio::join!(meet(&vllm, None, &secret, PREFILL), stop) };
         let (met, ()) = timeout(3 * POLL_WAIT_MAX, both).await.expect("each waited for the other");
         assert!(met.is_none());
     }

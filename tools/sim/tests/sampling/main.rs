@@ -3,6 +3,7 @@
 mod beginnings;
 mod begun;
 mod bodies;
+mod bursts;
 mod cache_hits;
 mod duplicates;
 mod fleet;
