@@ -128,6 +128,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Pricing a cached prompt](pricing-a-cached-prompt.md)
 - [A second tier with vLLM](a-second-tier-with-vllm.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)
+- [One rule for every kind of cache](one-rule-for-every-cache.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 - [Baton writes its own rules, and llguidance matches them](llguidance.md)
 - [Four known issues that no parser can fix](what-no-parser-can-tell.md)

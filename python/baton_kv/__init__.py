@@ -13,6 +13,7 @@ params      what counts of a client's `kv_transfer_params`
 hooks       the functions of vLLM's that it wraps
 tier        prefixes that vLLM has evicted, and a pool still has
 rank        one worker's saves and loads
+replicas    ranks that hold the same bytes, and so need only one pool
 sidecar     the process that owns the pool, and keeping one running
 copy        blocks to pages and back, with nothing but torch
 metrics     the sidecars' metrics on vLLM's /metrics

@@ -54,6 +54,15 @@ class Blocks:
             layer.index_copy_(0, these_blocks, part.index_select(0, these_pages).to(layer.device))
             on_progress()
 
+    def share(self, blocks: Sequence[int], broadcast: Callable[[torch.Tensor], object]) -> None:
+        """Every rank calls this with the same blocks, and all then have the first rank's bytes."""
+        for first in range(0, len(blocks), BLOCKS_AT_ONCE):
+            these = blocks[first : first + BLOCKS_AT_ONCE]
+            ids = torch.tensor(these, device=self._layers[0].device)
+            for layer in self._layers:
+                broadcast(part := layer.index_select(0, ids).contiguous())
+                layer.index_copy_(0, ids, part)
+
     def _pieces(
         self, blocks: Sequence[int], pool: torch.Tensor, pages: Sequence[int]
     ) -> Iterator[tuple[torch.Tensor, torch.Tensor, torch.Tensor, torch.Tensor]]:

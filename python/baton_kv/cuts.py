@@ -66,6 +66,8 @@ class Group:
     # Whether vLLM's prefix cache keeps its blocks. If not, they depend on where the cut is.
     is_cached: bool
     skipped_tokens: Callable[[int], int]
+    # The most that a stream holds, unless it is of full attention.
+    blocks_max: int
 
     def pages(self, start: int, cut: int) -> Iterator[Page]:
         """Those that are needed at `cut`, by a request that has its first `start` tokens."""
@@ -86,12 +88,7 @@ class Groups:
         managers: list[Any] = list(manager.coordinator.single_type_managers)
         cache = manager.kv_cache_config
         cached = cache.prefix_cacheable_group_ids
-        self.all = [
-            Group(
-                n, KINDS[type(it).__name__], it.block_size, n in cached, it.get_num_skipped_tokens
-            )
-            for n, it in enumerate(managers)
-        ]
+        self.all = [_group(config, it, it.kv_cache_group_id in cached) for it in managers]
         # A drafter's cache depends on so many tokens after each position.
         self.lookahead: int = config.num_prefill_lookahead_tokens
         # vLLM resumes from a cached prefix only at a multiple of this.
@@ -108,9 +105,27 @@ class Groups:
         vLLM must end a step with a state's block, and cannot end one within the lookahead. It would
         wait for ever if decode began before such an end.
         """
-        sizes = (it.block_tokens for it in self.all if it.kind is Kind.STATE)
+        sizes = [it.block_tokens for it in self.all if it.kind is Kind.STATE]
+        # On a CPU, vLLM's Gated DeltaNet ends the engine if a prompt has only one token.
+        if sizes and tokens - max(1, self.lookahead) < 2:
+            return 0
         ends = (tokens - 1 - (tokens - 1) % size for size in sizes)
         return min(tokens - 1, max(1, tokens - self.lookahead, *ends))
+
+    def footprint(self) -> dict[str, int]:
+        """What a stream holds, as `crates/vllm/src/worker/footprint.rs` has it."""
+        full, windows, others = (
+            [it for it in self.all if it.kind in kinds]
+            for kinds in ([Kind.FULL], [Kind.WINDOW], [Kind.STATE, Kind.RING])
+        )
+        size = max(it.block_tokens for it in full + windows or others)
+        return {
+            "block_tokens": size,
+            "full": sum(-(-size // it.block_tokens) for it in full),
+            "windows": sum(-(-size // it.block_tokens) for it in windows),
+            "windows_max": sum(it.blocks_max for it in windows),
+            "fixed": sum(it.blocks_max for it in others),
+        }
 
     def aligned(self, tokens: int) -> int:
         return tokens - tokens % self.alignment
@@ -133,6 +148,20 @@ class Groups:
     def checkpoint(self, start: int, cut: int) -> list[Page]:
         """The part of the tail at an aligned cut that a prefix hit needs. vLLM rebuilds the rest."""
         return [it for it in self.tail(start, cut) if self.all[it.group].is_cached]
+
+
+def _group(config: VllmConfig, manager: Any, is_cached: bool) -> Group:
+    kind, size = KINDS[type(manager).__name__], manager.block_size
+    skipped, context = manager.get_num_skipped_tokens, config.model_config.max_model_len
+    # Chunked attention reaches furthest just before it skips a chunk.
+    reach = max(it - skipped(it) for it in (context, max(0, skipped(context) - 1)))
+    # A state that is prefix-cached moves to a new block at each block's end.
+    states = 1 + config.cache_config.enable_prefix_caching
+    blocks_max = {
+        Kind.STATE: states + getattr(manager, "num_speculative_blocks", 0),
+        Kind.RING: 1,
+    }.get(kind, -(-(reach + 1) // size) + 1)
+    return Group(manager.kv_cache_group_id, kind, size, is_cached, skipped, blocks_max)
 
 
 def blocks_of(pages: list[Page], tables: Tables) -> dict[Page, Block]:

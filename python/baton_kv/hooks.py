@@ -61,12 +61,12 @@ def on_reset(manager: Any, notify: Callable[[], object]) -> None:
 
 
 def on_calls(
-    follow_weights: Callable[[Any, float | None], None], attach: Callable[[Any], None]
+    follow_weights: Callable[[Any, float | None], None], attach: Callable[[Any], object]
 ) -> None:
     """Watches the calls to the workers. No request or cached block outlasts the weights that made it.
 
     `follow_weights` gets the executor, and the time at which vLLM began to read files, if that is
-    all it did. `attach` gets the engine.
+    all it did. `attach` gets the engine, and its result is the call's.
     """
     from vllm.v1.core.kv_cache_manager import KVCacheManager
     from vllm.v1.engine.core import EngineCoreProc
@@ -79,8 +79,7 @@ def on_calls(
         core: Any, method: Any, timeout: Any = None, args: Any = (), kwargs: Any = None
     ) -> Any:
         if method == ATTACH:
-            attach(core)
-            return []
+            return [attach(core)]
         if method in HARMLESS_CALLS.split():
             return call(core, method, timeout, args, kwargs)
         fail(core, None)

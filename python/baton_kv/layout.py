@@ -75,7 +75,7 @@ SCALES = "_k_scale", "_v_scale", "_k_scale_float", "_v_scale_float"
 READABLE = re.compile(r"[\w./+-]{0,32}", re.ASCII)
 
 
-def layout(config: VllmConfig, rank: int, shape: str) -> str:
+def layout(config: VllmConfig, rank: str, shape: str) -> str:
     """All but the prompt and the weights that decides a page's bytes, as words of `key=value`."""
     parallel, speculation = config.parallel_config, config.speculative_config
     layers = config.compilation_config.static_forward_context.values()
@@ -86,7 +86,7 @@ def layout(config: VllmConfig, rank: int, shape: str) -> str:
         "platform": f"{current_platform.device_name}/{current_platform.fp8_dtype()}",
         "worker": [parallel.worker_cls, parallel.worker_extension_cls],
         "plugins": _plugins(),
-        "rank": f"{rank}/{parallel.tensor_parallel_size}",
+        "rank": rank,
         "shape": shape,
         "attention": "+".join(it.get_name() for it in get_current_attn_backends(config)),
         # On a CPU, the inside of a block is arranged for the instruction set.

@@ -52,7 +52,7 @@ class Loads:
         if prompt is None or request.num_computed_tokens:
             return None
         cause, prompt.was_admitted = self._obstacle(request, prompt), True
-        if cause and start < self._groups.cut(request.num_tokens):
+        if cause and start < request.num_tokens - 1:
             self._causes.append(cause)
         if prompt.names is None or start == cut:
             return None

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, field, replace
 from threading import Thread
-from typing import cast
+from typing import NamedTuple, cast
 
 from .copy import BLOCKS_AT_ONCE, Blocks
 from .cuts import Block
@@ -55,6 +55,14 @@ class PrefixLoad:
     search: int
     request: str
     copies: list[tuple[int, Block]]
+
+
+class Progress(NamedTuple):
+    """The loads that have ended in one step, those of them that failed, and the blocks it filled."""
+
+    ended: set[str]
+    failed: set[str]
+    filled: list[Block]
 
 
 @dataclass
@@ -156,27 +164,26 @@ class Rank:
             self._samples[source] = Thread(target=fetch, name="baton-sample", daemon=True)
             self._samples[source].start()
 
-    def finish(self, aborted: set[str]) -> tuple[set[str], set[str]]:
-        """Copies in what has arrived, for a step's turn. Returns the loads that have ended, and
-        those that failed.
+    def finish(self, aborted: set[str]) -> Progress:
+        """Copies in what has arrived, for a step's turn.
 
         Each load ends exactly once. No NIC can reach vLLM's blocks, and no copy is under way between
         two steps, so an abort waits for nothing.
         """
         ended, failed, loads = aborted & self._loads.keys(), set(), self._loads
         arrived = [id for id in loads.keys() - aborted if all(it.pages.done() for it in loads[id])]
-        until = time.monotonic() + LOAD_SECONDS
+        until, filled = time.monotonic() + LOAD_SECONDS, list[Block]()
         for request in sorted(arrived, key=lambda id: sum(len(it.copies) for it in loads[id])):
             if error := next(filter(None, (it.pages.exception() for it in loads[request])), None):
                 log.warning("Baton did not load %s: %s", request, error)
                 failed.add(request)
-            if error or all(self._copy_in(it, until) for it in loads[request]):
+            if error or all(self._copy_in(it, until, filled) for it in loads[request]):
                 ended.add(request)
         for fetch in (it for request in ended for it in loads.pop(request)):
             fetch.sidecar.release(fetch.id)
-        return ended, failed
+        return Progress(ended, failed, filled)
 
-    def _copy_in(self, fetch: _Fetch, until: float) -> bool:
+    def _copy_in(self, fetch: _Fetch, until: float, filled: list[Block]) -> bool:
         """Returns whether it is all there."""
         pool, pages = fetch.pages.result()
         fetch.on_progress = on_progress = fetch.on_progress or _reporter(fetch.sidecar)
@@ -185,6 +192,7 @@ class Rank:
             wanted = [(cast(int, pages[place]), block) for place, block in copies]
             for group, blocks, its_pages in self._by_group(wanted):
                 group.copy_in(blocks, pool, its_pages, on_progress)
+            filled += (block for _, block in copies)
         return not fetch.copies
 
     def _by_group(

@@ -55,7 +55,10 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> None:
         "a KV cache that is in host memory, or is not to be transferred": any(
             it.host_resident or not it.enable_kv_transfer for it in cache.kv_cache_groups
         ),
-        "a model that has no KV cache": not specs,
+        # A hand-off would then have no page, if it ended with a chunk.
+        "a model that has no KV cache, or only chunked attention": (
+            managers <= {"ChunkedLocalAttentionManager"}
+        ),
         # Its scales may lie outside the blocks, or be set after a load.
         "a KV cache that is quantized, other than to FP8 with fixed scales or for sparse MLA": (
             config.cache_config.cache_dtype not in CACHE_DTYPES

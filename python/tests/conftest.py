@@ -15,6 +15,8 @@ from safetensors.torch import load_file, save_file
 # These files take minutes. They start first, so that none is left to run alone at the end.
 LONGEST_FILES = [
     "test_gateway_faults",
+    "test_kinds",
+    "test_recurrent_faults",
     "test_failures",
     "test_gateway_answers",
     "test_vllm_deaths",

@@ -27,7 +27,7 @@ SHAPES = {
     "ring": [FULL, STATE, Layer("ring", 12)],
     "replayed": [Layer("full", 2 * BLOCK), Layer("replayed"), Layer("ring", 8)],
 }
-LENGTHS = [1, 2, 3, WINDOW, WINDOW + 1, WINDOW + 2]
+LENGTHS = [1, 3, 4, WINDOW, WINDOW + 1, WINDOW + 2]
 LENGTHS += [ends + more for ends in (BLOCK, 2 * BLOCK, 6 * BLOCK) for more in (-1, 0, 1, 2)]
 
 
@@ -75,6 +75,20 @@ def test_other_schedules(shape: str, options: dict[str, Any]) -> None:
             handed_off(pair, text(length))
 
 
+def test_prefix_hits_that_end_within_a_block() -> None:
+    with engines(2, SHAPES["states"], match_unit=4) as (prefill, decode):
+        hits = set()
+        for length in range(BLOCK - 2, 3 * BLOCK):
+            prompt = text(length)
+            for _ in range(3):
+                handle, computed = prefill.prefill(prompt), prefill.computed[prefill.last]
+                answer = decode.answer(prompt, **handle)
+                assert answer == decode.plainly(prompt)
+                hits.add((len(prompt) - 1 - computed) % BLOCK)
+                prompt = prompt + answer[: random.randrange(7)] + text(random.randrange(3))
+        assert hits == {0, 4, 8, 12}
+
+
 def test_an_answer_is_wrong_if_any_page_is_left_out(pair: list[Engine]) -> None:
     prefill, decode = pair
     groups = decode.connector.groups
@@ -104,12 +118,12 @@ def test_a_cut_that_is_wrong_by_one_finds_no_page(pair: list[Engine]) -> None:
 @pytest.mark.parametrize("shape", ["full", "states"])
 def test_the_cut_leaves_a_drafter_its_lookahead(shape: str) -> None:
     with engines(2, SHAPES[shape], lookahead=3) as (prefill, decode):
-        for length in (2, 3, 4, 2 * BLOCK + 2, 2 * BLOCK + 3, 2 * BLOCK + 4):
+        for length in (5, 6, 2 * BLOCK + 2, 2 * BLOCK + 3, 2 * BLOCK + 4):
             handle = prefill.prefill(prompt := text(length))
             assert decode.plainly(prompt, 1) == decode.answer(prompt, 1, **handle)
             # It cannot begin before the end of a state's block.
             is_past_an_end = shape == "states" and length == 2 * BLOCK + 2
-            assert decode.computed[decode.last] == (2 if is_past_an_end else min(3, length - 1))
+            assert decode.computed[decode.last] == (2 if is_past_an_end else 3)
         # The drafter's part of the last page was made from these tokens too.
         handle = prefill.prefill(prompt := text(2 * BLOCK + 3))
         assert decode.answer([*prompt[:-1], 7], **handle) == []
@@ -291,3 +305,22 @@ def test_each_prompt_that_decode_computes_again_is_counted_with_its_cause() -> N
         decode.finish(request)
         assert [*request.output_token_ids] == wanted[3]
         assert decode.causes == ["load_failed", "not_handed_off", "prompt_logprobs", "preempted"]
+
+
+def test_a_stream_holds_what_admission_counts_or_a_little_less(pair: list[Engine]) -> None:
+    prefill, decode = pair
+    footprint, pool = (
+        decode.connector.groups.footprint(),
+        decode.scheduler.kv_cache_manager.block_pool,
+    )
+    size, full, windows, windows_max, fixed = footprint.values()
+    for length in (5, 20 * BLOCK):
+        prompt, spare = text(length), []
+        request = decode.add(prompt, 5 * BLOCK, **prefill.prefill(prompt))
+        while not request.is_finished():
+            blocks = -(-(request.num_tokens + 1) // size)
+            counted = fixed + full * blocks + min(windows * blocks, windows_max)
+            spare.append(counted - (pool.num_gpu_blocks - 1 - pool.get_num_free_blocks()))
+            decode.step()
+        decode.finish(request)
+        assert 0 <= min(spare) <= len(decode.layers)

@@ -32,6 +32,8 @@ from vllm.model_executor.layers.attention import PrefillPrefixLMAttention
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.renderers import online_renderer
 from vllm.sampling_params import StructuredOutputsParams
+from vllm.v1 import kv_cache_interface
+from vllm.v1.core import single_type_kv_cache_manager as managers
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
@@ -96,7 +98,7 @@ def attached(config: VllmConfig) -> BatonConnector:
 
 def words(config: VllmConfig) -> set[str]:
     with set_current_vllm_config(config):
-        return set(layout(config, 0, "shape").split())
+        return set(layout(config, "0/1", "shape").split())
 
 
 @pytest.mark.parametrize(
@@ -231,6 +233,19 @@ def test_the_connector_refuses_what_no_layout_covers(
 ) -> None:
     with pytest.raises(ValueError, match=why):
         connector(changed(**settings), dataclasses.replace(SPEC, **spec))
+
+
+def test_the_connector_refuses_a_manager_that_it_does_not_know() -> None:
+    """Even one that is made from full attention's, since it keeps other blocks."""
+    if HAS_MANAGERS:
+        manager = managers.RSWAManager.config(rswa_window=64)
+        group = kv_cache_interface.KVCacheGroup({"layer": SPEC}, manager, BLOCK_TOKENS)
+    else:
+        sizes = {"num_kv_heads": 3, "head_size": 64, "dtype": torch.float32, "rswa_window": 64}
+        group = attention_group("layer", kv_cache_interface.RSWASpec(BLOCK_TOKENS, **sizes))
+    cache = KVCacheConfig(100, [], [attention_group("other", SPEC), group])
+    with pytest.raises(ValueError, match=r"^BatonConnector cannot .* kept by RSWAManager: [^\n]*$"):
+        BatonConnector(changed(), KVConnectorRole.SCHEDULER, cache)
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,11 @@ from baton_kv.versions import VERSIONS
 # These start one vLLM between them. `BATON_VLLM_VERSION` runs any other test on a later version.
 ON_EVERY_VERSION = ["test_one_vllm.py", "test_layout.py", "test_grammars.py"]
 ON_EVERY_VERSION += ["test_reasoning.py", "test_tags.py", "test_values.py", "test_link.py"]
+ON_EVERY_VERSION += [
+    "test_served_models.py",
+    "test_cuts.py::test_every_length_cold_warm_and_extended",
+]
+ON_EVERY_VERSION += ["test_cuts.py::test_a_later_turn_loads_the_last_answer_from_its_decode"]
 ON_EVERY_VERSION += ["test_segments.py::test_ids_equal_vllms_wherever_a_prompt_is_cut[smollm2]"]
 
 

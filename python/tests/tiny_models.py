@@ -63,7 +63,6 @@ SHAPES: dict[str, tuple[str, dict[str, Any]]] = {
             "position_embedding_type": "nope",
         },
     ),
-    "convolution": ("Lfm2", {"layer_types": ["conv", "conv", "full_attention", "conv"]}),
     "mla": (
         "DeepseekV3",
         EXPERTS

@@ -109,6 +109,7 @@ class Engine:
         is_async: bool = True,
         lookahead: int = 0,
         on_failure: str = "fail",
+        match_unit: int | None = None,
         **cache_settings: Any,
     ) -> None:
         self.layers, self.depth = layers, 1 + is_async
@@ -116,10 +117,12 @@ class Engine:
         settings = config.cache_config
         settings.enable_prefix_caching, settings.num_gpu_blocks = caches, blocks
         settings.mamba_cache_mode = "align" if caches else "none"
+        settings.prefix_match_unit = match_unit
         settings.block_size = max(it.block for it in layers)
         config.scheduler_config.max_num_batched_tokens = chunk
         config.scheduler_config.max_num_scheduled_tokens = chunk
         config.scheduler_config.async_scheduling = is_async
+        config.num_hash_lookahead_tokens = lookahead
         config.kv_transfer_config.kv_load_failure_policy = on_failure
         config.kv_transfer_config.kv_connector_extra_config = {"weights": "toy", "pages": 1000}
         groups = [_group(f"layer{i}", it, caches) for i, it in enumerate(layers)]

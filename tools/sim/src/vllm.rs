@@ -109,6 +109,7 @@ impl Vllm {
         let one = self.pass_time.max(STEP);
         let cost = Cost::through(one, 101, 2 * one);
         Engine {
+            footprint: Default::default(),
             context_tokens: baton_protocol::CONTEXT_TOKENS_MAX as u32,
             tier: Tier { tokens: 100_000 * u64::from(self.has_tier), ..Tier::default() },
             identity: baton_model::NAME.into(),

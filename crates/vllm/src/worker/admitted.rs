@@ -13,6 +13,7 @@ use baton_policy::{PoolSpace, Room};
 use baton_protocol::{Account, Class, ItlObjective, Owner, PerClass, Priority};
 
 use super::cost::Cost;
+use super::footprint::Footprint;
 use super::stream::Stream;
 
 /// This part of the pool is set aside too, for answers that are longer than was likely.
@@ -25,6 +26,7 @@ pub(super) struct Limits {
     pub(super) objective: ItlObjective,
     pub(super) pool_tokens: u64,
     pub(super) block_tokens: u64,
+    pub(super) footprint: Footprint,
     pub(super) streams_max: usize,
     pub(super) expects_interactive: bool,
 }
@@ -36,9 +38,9 @@ pub(super) struct Admitted<'a> {
 }
 
 impl Limits {
-    /// Rounds up to whole blocks.
+    /// How much of `pool_tokens` a stream of that length takes.
     pub(super) fn in_blocks(self, tokens: u32) -> u64 {
-        u64::from(tokens).next_multiple_of(self.block_tokens)
+        self.blocks(tokens) as u64 * self.block_tokens
     }
 
     pub(super) fn steps<'a>(self, all: impl Iterator<Item = &'a Stream>) -> Steps {
@@ -82,7 +84,7 @@ impl Limits {
     }
 
     fn blocks(self, tokens: u32) -> usize {
-        u64::from(tokens).div_ceil(self.block_tokens) as usize
+        self.footprint.blocks(u64::from(tokens).div_ceil(self.block_tokens)) as usize
     }
 
     fn pool_blocks(self) -> usize {

@@ -407,6 +407,7 @@ mod tests {
             context_tokens: 1,
             page_bytes: None,
             block_tokens: 1,
+            footprint: Default::default(),
             streams_max: 1,
             takes_whole_prompts: false,
             pass_cost: Default::default(),

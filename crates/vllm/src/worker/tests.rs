@@ -47,6 +47,7 @@ fn engine(streams_max: usize) -> Engine {
         context_tokens: POOL_TOKENS,
         page_bytes: None,
         block_tokens: 10,
+        footprint: Footprint::default(),
         streams_max,
         takes_whole_prompts: false,
         pass_cost: cost(1),
@@ -327,4 +328,24 @@ fn an_orphan_ends_only_for_a_stream_that_goes_on_with_its_answer() {
         );
         assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), goes_on));
     }
+}
+
+#[test]
+fn admission_counts_the_blocks_of_every_group() {
+    let admitted = |full, windows, windows_max, fixed| {
+        let (footprint, step_cost) =
+            (Footprint { full, windows, windows_max, fixed }, Cost::default());
+        let mut worker = Worker::new(Stages::fixed(Role::Decode), Some(ItlObjective(ms(125))));
+        worker.engine_found(Engine { footprint, step_cost, ..engine(256) });
+        let long = |attempt| match reserve(attempt, 0) {
+            Call::Reserve(it) => Call::Reserve(Reserve { tokens: 499, max_tokens: 1, ..it }),
+            _ => unreachable!(),
+        };
+        (0..99).filter(|&it| is_admitted(&mut worker, long(it))).count()
+    };
+    // Of 1,000 blocks, an eighth is spare. A stream has 50 in each group that keeps them all.
+    assert_eq!(admitted(1, 0, 0, 0), 875 / 50);
+    assert_eq!(admitted(6, 0, 0, 0), 875 / 300);
+    assert_eq!(admitted(1, 5, 20, 0), 875 / 70);
+    assert_eq!(admitted(1, 0, 0, 6), 875 / 56);
 }
