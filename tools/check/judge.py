@@ -302,6 +302,8 @@ class Judge:
         is_running = c.status == 200 or (not c.is_stream and c.over - c.sent > 5.5 and not is_away)
         if is_running and c.life:
             has_died = c.life.end <= c.end + 0.05 and c.life.how != "drained" or any(f.kind == "power" and c.gateway in f.nodes for f in self.near(c.sent, c.end, 0))
+            # Its head may have been read only once the next process had started.
+            has_died |= is_broken and any(c.sent <= life.end and life.how != "drained" for life in self.deaths(c.sent, c.end, [c.gateway]))
             promise = "D3" if drain else "A5" if c.paused else "B1" if c.is_batch else "T2" if c.is_hog else "F2" if getattr(self.fleet, "full", False) else "F1"
             is_right = not (is_broken or c.code in REFUSALS) or has_died or self.excuses.may_fail_in_mid_answer(c, drain)
             has_a_duplicate = any(o.body == c.body and o.over > c.sent for o in others)
