@@ -48,7 +48,7 @@ fn seeds_that_once_failed_pass() {
 /// journal/a-sweep-of-the-durable-table.md has the cause of each.
 #[test]
 fn seeds_that_once_failed_beside_the_tables_disks_pass() {
-    let of_lookups = [10_088_000_848, 3_000_088_069_475, 3_000_088_072_239];
+    let of_lookups = [10_088_000_848, 3_000_088_069_475, 3_000_088_072_239, 4_088_087_201];
     let of_first_leases = [4_000_088_044_504, 6_088_062_253, 706_088_060_550];
     let of_waits = [3_000_088_035_879, 3_000_088_038_646, 4_000_088_038_929, 13_088_054_325];
     let of_small_disks = [4_000_088_041_682, 4_000_088_050_106, 4_000_088_069_732];

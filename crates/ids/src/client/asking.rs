@@ -7,7 +7,7 @@ use baton_protocol::table::{Command, Id, Outcome};
 use super::output::{Error, Event};
 use super::shard::{Purpose, ShardClient};
 use super::turns::Lane;
-use super::waits::{Question, REQUEST_WAIT_MAX, Wait, WaitId};
+use super::waits::{LOOK_UP_INTERVAL, Question, REQUEST_WAIT_MAX, Wait, WaitId};
 use crate::MEMORY;
 
 /// Marks the number of a lookup that a slow open has made. The rest is that of its wait.
@@ -77,10 +77,9 @@ impl ShardClient {
                 self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
             }
             Question::Open(key) if now < wait.since + REQUEST_WAIT_MAX || self.is_in_reach(now) => {
-                // With no lease yet, it may have no links either, and hears of no later cancel.
-                if !std::mem::replace(&mut wait.has_looked_up, self.is_ready())
-                    && !self.holds[&key].opening.is_new
-                {
+                if now >= wait.look_up_at && !self.holds[&key].opening.is_new {
+                    // With no lease yet, it may have no links either, and so asks at each check.
+                    wait.look_up_at = if self.is_ready() { now + LOOK_UP_INTERVAL } else { now };
                     self.slow_opens.push([(OF_A_SLOW_OPEN | id.0, key)].into_iter());
                 }
                 wait.check_later(now);

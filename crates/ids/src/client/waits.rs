@@ -22,6 +22,9 @@ const SLOW_OPEN_WAIT_MAX: Duration = Duration::from_secs(4);
 /// before it has answered that, the refusal still comes within a cancel's 200 ms.
 const LOOK_UP_AFTER: Duration = Duration::from_millis(60);
 
+/// It asks again this often, since the table tells only holders of a cancel, and it is not yet one.
+pub(super) const LOOK_UP_INTERVAL: Duration = Duration::from_millis(100);
+
 /// How long a cancel waits. It leaves half of the promised 200 ms to queues and the network.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
 
@@ -56,8 +59,8 @@ pub(super) struct Wait {
     pub(super) ask_at: Option<Duration>,
     /// When a cancel is to be passed on, or an open is to see whether the table is in reach.
     pub(super) check_at: Option<Duration>,
-    /// An open that is slow asks the replicas whether its ID is cancelled, until it has done so under a lease.
-    pub(super) has_looked_up: bool,
+    /// From then on, an open that is slow asks the replicas at its next check whether its ID is cancelled.
+    pub(super) look_up_at: Duration,
     /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,
     /// How long the table took to say that it waits for a gateway.
@@ -75,7 +78,7 @@ impl Wait {
             since,
             ask_at: None,
             check_at: Some(since + check_after),
-            has_looked_up: false,
+            look_up_at: since,
             error: Error::TableSilent,
             answered_after: None,
         }

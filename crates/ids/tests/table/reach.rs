@@ -1,6 +1,7 @@
 //! A table that is out of reach is given up at once, and one that is only slow is waited for.
 
 use baton_ids::{CancelId, Error, Event};
+use baton_protocol::table::{Call, Command, Proposal};
 
 use crate::fleet::{Fleet, State, revoked};
 use crate::{BODY, id, ms, seconds, with};
@@ -139,6 +140,22 @@ fn a_cancel_ends_a_request_that_waits_for_its_gateways_first_lease() {
     let now = fleet.now;
     fleet.client(1).cancel(now, CancelId(1), id("a"));
     assert_eq!(fleet.events_after(0, ms(30)), revoked(id("a"), Error::TableSilent));
+}
+
+/// The leader never gets its open, while its heartbeats to the others are answered.
+#[test]
+fn a_cancel_ends_a_request_whose_open_has_long_been_on_its_way() {
+    let mut fleet = Fleet::new(3);
+    fleet.tamper.0 = |call| {
+        if let Call::Propose(_, Proposal::Batch(batch)) = call {
+            batch.commands.retain(|it| !matches!(it, Command::Open(_)));
+        }
+    };
+    fleet.ask("a").unwrap();
+    assert_eq!(fleet.events_after(0, ms(300)), []);
+    let now = fleet.now;
+    fleet.client(1).cancel(now, CancelId(1), id("a"));
+    assert_eq!(fleet.events_after(0, ms(150)), revoked(id("a"), Error::Cancelled));
 }
 
 #[test]
