@@ -33,6 +33,7 @@ LONGEST_FILES = [
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--stock-vllm", action="store_true", help="leave async scheduling off")
     parser.addoption("--all-families", action="store_true", help="start a fleet for each format")
+    parser.addoption("--claims", type=Path, help="a folder, in which runs share the files out")
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -43,6 +44,17 @@ def pytest_configure(config: pytest.Config) -> None:
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     places = {name: place for place, name in enumerate(LONGEST_FILES)}
     items.sort(key=lambda item: places.get(item.path.stem, len(places)))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_protocol(item: pytest.Item) -> bool | None:
+    """Passes over the tests of a file that another run has begun."""
+    if not (claims := item.config.getoption("--claims")):
+        return None
+    claim, me = claims / item.path.name, str(os.getpid())
+    with suppress(FileExistsError):
+        claim.symlink_to(me)
+    return None if str(claim.readlink()) == me else True
 
 
 def pytest_xdist_auto_num_workers() -> int:
@@ -63,8 +75,8 @@ def logs(request: pytest.FixtureRequest) -> Path:
 
 
 @pytest.fixture(scope="session")
-def plain(worker_id: str) -> Iterator[Vllm]:
-    with running(plain := Vllm(f"plain-{worker_id}", LOGS)):
+def plain() -> Iterator[Vllm]:
+    with running(plain := Vllm(f"plain-{os.getpid()}", LOGS)):
         yield plain
 
 

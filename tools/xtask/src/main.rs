@@ -36,6 +36,7 @@ usage: cargo xtask TASK
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
   lint-python       `ruff check` on all Python, and `mypy` on the connector, with vLLM's types
   test-vllm         test the connector and the gateway on real vLLM processes; arguments go to pytest
+                    with only `--claims DIR`, share the files with other such runs, and build nothing
   test-wheel        test the wheel that users get, which takes minutes to link, on one stock vLLM
   compare-vllm      show what clients get from NIXL and from Baton, under three faults
   compare-vllm-versions
@@ -84,6 +85,7 @@ fn perform(task: &[&str]) -> Result<ExitCode> {
         ["test-wheel"] => vllm::test_released_wheel(),
         ["test-wheel", "--no-run"] => vllm::build_released_wheel().map(drop),
         ["test-vllm", "--no-run"] => vllm::build_tests().map(drop),
+        ["test-vllm", "--claims", folder] => vllm::test_unclaimed(folder),
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
         ["compare-vllm-versions"] => vllm::compare_versions(),

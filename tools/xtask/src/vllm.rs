@@ -34,7 +34,18 @@ const SABOTAGED: Wheel = Wheel {
 
 /// Every test, or those that pytest's `arguments` choose.
 pub fn test(arguments: &[&str]) -> Result<()> {
-    let mut pytest = pytest(&build_tests()?, &QUICK)?;
+    test_as_built(&build_tests()?, arguments)
+}
+
+/// Runs the files that no other such run has claimed in that folder. It builds nothing, since those use the wheels.
+pub fn test_unclaimed(claims: &str) -> Result<()> {
+    fs::create_dir_all(claims)?;
+    let claims = format!("--claims={}", path::absolute(claims)?.display());
+    test_as_built(&install()?, &[&claims, "--exitfirst", "--durations=20"])
+}
+
+fn test_as_built(home: &Path, arguments: &[&str]) -> Result<()> {
+    let mut pytest = pytest(home, &QUICK)?;
     let files_at_once = "--numprocesses=auto --dist=loadfile --no-loadscope-reorder";
     run_command(pytest.args(files_at_once.split(' ')).args(arguments))
 }
