@@ -5,6 +5,7 @@ mod known_issues;
 mod kubernetes;
 mod lanes;
 mod layers;
+mod links;
 mod plan;
 mod rdma;
 mod second_fleet;
@@ -30,6 +31,7 @@ usage: cargo xtask TASK
   lanes             run the table of stages on standard input, for .ci/run
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
+  links             check that the manual's links lead to files and headings
   wire              check that other releases can read every message, and add new ones to wire.lock
   install           put the Python packages that tests use in target/venv
 
@@ -73,6 +75,7 @@ fn perform(task: &[&str]) -> Result<ExitCode> {
         ["test-rdma", arguments @ ..] => rdma::test(arguments),
         ["test-kubernetes"] => kubernetes::test(),
         ["test-kubernetes", "--no-run"] => kubernetes::install().map(drop),
+        ["links"] => links::check(),
         ["layers"] => layers::check(),
         ["test-upgrade"] => install().and_then(|()| upgrade::test()),
         ["test-upgrade", "--no-run"] => upgrade::build().map(drop),
