@@ -13,9 +13,9 @@ from typing import Any, cast
 
 import psutil
 import pytest
-from clients import Answer, Json, Judge, ask, chat, prose, salted
+from clients import Answer, Json, Judge, ask, chat, prose, question, salted
 from fleet import BLOCK_TOKENS, PATIENCE_S, Server, Vllm, wait_until
-from gateway import Fleet, Stream, behind_gateways, engine, plainly
+from gateway import Fleet, Node, Stream, behind_gateways, engine, plainly
 
 LONG_TOKENS, STORY_TOKENS = 900, 150
 
@@ -33,13 +33,13 @@ def fleet(logs: Path) -> Iterator[Fleet]:
 
 
 def long_prompt(**fields: Any) -> Json:
-    question = f"{prose(LONG_TOKENS, random.Random(0))}\nWhich animals did I mention?"
-    return salted(chat(question, stream=True, **fields))
+    text = f"{prose(LONG_TOKENS, random.Random(0))}\nWhich animals did I mention?"
+    return salted(chat(text, stream=True, **fields))
 
 
 def story(**fields: Any) -> Json:
-    question = f"{prose(2 * STORY_TOKENS, random.Random(1))}\nTell me a story about a lighthouse."
-    return salted(chat(question, stream=True, max_tokens=STORY_TOKENS, ignore_eos=True, **fields))
+    text = f"{prose(2 * STORY_TOKENS, random.Random(1))}\nTell me a story about a lighthouse."
+    return salted(chat(text, stream=True, max_tokens=STORY_TOKENS, ignore_eos=True, **fields))
 
 
 @contextmanager
@@ -140,20 +140,38 @@ def test_a_prompt_outlives_its_prefills_sidecar_dying_between_two_chunks(
     expect_pages_back(fleet)
 
 
-def test_a_drain_moves_a_stream_with_its_pages(fleet: Fleet, judge: Judge) -> None:
+def stall(worker: Node, has_moved: Callable[[], bool]) -> None:
+    """Its vLLM goes on, but its gateway hears from it ever later."""
+    while not has_moved():
+        worker.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.25)
+        worker.process.send_signal(signal.SIGCONT)
+        time.sleep(0.02)
+
+
+def drain(worker: Node, _: object) -> None:
+    worker.process.terminate()
+    assert worker.process.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("evict", [stall, drain])
+def test_a_stream_moves_with_its_pages(fleet: Fleet, judge: Judge, evict: Any) -> None:
     """Its penalty and its `min_tokens` go on from its log."""
-    gateway, made = fleet.gateways[0], "baton_generation_tokens_total"
+    gateway, prefill, made = fleet.gateways[0], fleet.workers[0], "baton_generation_tokens_total"
+    moved, accepted = "baton_streams_migrated_total", "baton_prompt_tokens_total"
     tokens = {it: it.metric(made) for it in fleet.workers[1:]}
-    moves, before = gateway.metric("baton_streams_migrated_total"), computed(*fleet.engines)
-    accepted = fleet.workers[0].metric("baton_prompt_tokens_total")
+    moves, prompts, before = (
+        gateway.metric(moved),
+        prefill.metric(accepted),
+        computed(*fleet.engines),
+    )
     with asking(fleet, story(frequency_penalty=0.5, min_tokens=100)) as answer:
         [old] = wait_until(lambda: [it for it in tokens if it.metric(made) > tokens[it]], "it ran")
-        prompt_tokens = fleet.workers[0].metric("baton_prompt_tokens_total") - accepted
-        old.process.terminate()
-        assert old.process.wait(PATIENCE_S) == 0 and not answer.done()
+        evict(old, lambda: answer.done() or gateway.metric(moved) > moves)
     judge.expect([answer.result()])
-    assert gateway.metric("baton_streams_migrated_total") == moves + 1
-    assert fleet.workers[0].metric("baton_prompt_tokens_total") == accepted + prompt_tokens
+    assert gateway.metric(moved) > moves
+    prompt_tokens = judge.known[question(answer.result())].prompt_tokens
+    assert prefill.metric(accepted) == prompts + prompt_tokens
     # The new decode computes only the tokens that were made during the copy.
     assert prompt_tokens < computed(*fleet.engines) - before < prompt_tokens + STORY_TOKENS
     expect_pages_back(fleet)

@@ -107,11 +107,12 @@ impl Vllm {
 
     pub fn engine(&self) -> Engine {
         let one = self.pass_time.max(STEP);
+        let tokens = 100_000 * u64::from(self.has_tier);
         let cost = Cost::through(one, 101, 2 * one);
         Engine {
             footprint: Default::default(),
             context_tokens: baton_protocol::CONTEXT_TOKENS_MAX as u32,
-            tier: Tier { tokens: 100_000 * u64::from(self.has_tier), ..Tier::default() },
+            tier: Tier { tokens, staging_tokens: tokens, ..Tier::default() },
             identity: baton_model::NAME.into(),
             layout: self.weights.to_string().into(),
             pool_tokens: 100_000,

@@ -120,6 +120,8 @@ impl Common<'_> {
             opaque: Some(self.opaque.clone()),
             logprobs: plan.logprobs.as_ref().map(|it| it.per_token),
             scores: extras.as_ref().and_then(|it| it.scores),
+            has_own_seed: (params.seed.is_some() && params.temperature != Some(0.0))
+                .then_some(true),
             has_grammar: params.structured_outputs.is_some(),
             ..ask.sampling
         };

@@ -89,6 +89,7 @@ impl<'a> Rendered<'a> {
 pub(super) struct SamplingParams {
     max_tokens: Option<u64>,
     pub(super) temperature: Option<f64>,
+    pub(super) seed: Option<IgnoredAny>,
     pub(super) top_p: Option<f64>,
     pub(super) presence_penalty: f64,
     pub(super) frequency_penalty: f64,

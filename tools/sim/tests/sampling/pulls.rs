@@ -57,6 +57,26 @@ fn a_drain_moves_a_stream_with_no_prefill_and_a_pause_of_a_few_steps() {
 }
 
 #[test]
+fn a_stream_leaves_a_worker_that_keeps_stalling_unless_that_would_change_its_seeds_sample() {
+    for has_own_seed in [None, Some(true)] {
+        let mut fleet = with_tiers(&LONE, Vllm::default);
+        let sampling = Sampling { has_own_seed, ..chat().sampling };
+        let client = fleet.ask("g0", &Chat { max_tokens: 2000, sampling, ..chat() });
+        fleet.read(client, 10);
+        let old = fleet.busy_decode();
+        for _ in 0..60 {
+            fleet.stalled.extend([("g0", old), (old, "g0")]);
+            fleet.run(15 * STEP);
+            fleet.stalled.clear();
+            fleet.run(STEP);
+        }
+        assert_eq!(fleet.workers[old].0.is_idle(), has_own_seed.is_none());
+        assert!(is_unspliced(&[HARMLESS], &fleet.read_all(client).answer()));
+        assert_eq!(fleet.vllm("p0").prompts_staged, 1);
+    }
+}
+
+#[test]
 fn a_stream_that_cannot_be_cut_leaves_a_draining_decode_by_a_prefill() {
     let mut fleet = with_tiers(&LONE, Vllm::default);
     let (client, old) = draining(&mut fleet, None);

@@ -8,7 +8,7 @@ const HAND_OFF: Call = Call::HandOff { attempt: AttemptId(9), from: AttemptId(1)
 /// Its sidecar's pool is as large as its engine's.
 fn decode(streams_max: usize) -> Worker {
     let mut worker = worker(Role::Decode);
-    let tier = Tier { tokens: POOL_TOKENS.into(), ..Tier::default() };
+    let tier = Tier { staging_tokens: POOL_TOKENS.into(), ..Tier::default() };
     worker.engine_found(Engine { tier, ..engine(streams_max) });
     worker
 }
