@@ -127,6 +127,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
 - [Pricing a cached prompt](pricing-a-cached-prompt.md)
 - [A second tier with vLLM](a-second-tier-with-vllm.md)
+- [Pulling pages before they exist, and from a running stream](pulling-early.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)
 - [One rule for every kind of cache](one-rule-for-every-cache.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
