@@ -34,6 +34,7 @@ The log's room, snapshots and expiry then cover them with no new code. A prompt'
 
 - **The token that stops an answer** was replaced by one id with no text, so `return_token_ids` and `stop_reason` could not be given. It now keeps its id, with the top bit set. A gateway that is older still finds no text for it.
 - **`skip_special_tokens` and `include_stop_str_in_output`** give the answer another vocabulary. So the stop matcher, the detokenizer and the parser all see the same text, and none has a case for them.
+  A wrong guess: that a parser can always take a special token as its text. gpt-oss's tells messages apart by the tokens themselves, so there they stay markup.
 - **A list of prompts** is `n` with another prompt in each choice. Resumes, cancels and limits needed nothing new. The counts and the bill are sums over the prompts.
 - **With no `max_tokens`** the limit is the one that vLLM renders. The fear was what that would reserve. But a decode reserves a stream's likely length, the ID table at most 4,096 tokens, and vLLM does not start unless one whole context fits in its pool.
 - **A limit that the prompt leaves no room for** is lowered, as in vLLM. [It was refused](three-dialects-one-chat.md), as OpenAI does. A client that sends the context's length as its limit works on vLLM, and got a 400 for every request here.

@@ -81,6 +81,14 @@ def test_an_answer_is_read_as_vllm_reads_it(fleet: Fleet, family: Family) -> Non
         assert meaning(theirs["message"]) == (THOUGHT if family.reasoning else "", text, calls)
 
 
+def test_a_call_is_read_though_its_client_asks_for_every_token(
+    fleet: Fleet, family: Family
+) -> None:
+    shown = {"skip_special_tokens": False, "include_stop_str_in_output": True}
+    body = asking(family, family.call, False) | shown
+    assert_means(fleet, family, body, "", [("edit", ARGUMENTS)])
+
+
 def test_a_strict_call_passes_its_grammar(fleet: Fleet, family: Family) -> None:
     assert_means(fleet, family, asking(family, family.call, True), "", [("edit", ARGUMENTS)])
 

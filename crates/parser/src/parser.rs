@@ -103,6 +103,11 @@ impl Setup {
         self.reasoning.is_none() && self.tools.is_none()
     }
 
+    /// Its answer is a list of messages, which only special tokens tell apart.
+    pub fn has_headers(&self) -> bool {
+        self.reasoning.is_some_and(|it| matches!(it.format.opening, Opening::Header))
+    }
+
     /// Whether a call can take the place of a grammar that never began.
     pub fn may_call_before_its_grammar(&self) -> bool {
         self.has_grammar && self.leeway() != Leeway::Nothing

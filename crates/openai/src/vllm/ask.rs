@@ -57,7 +57,6 @@ impl Vllm {
         let mut plan = self.parsers.plan(&**self, mem::take(&mut draft.demands), prompt)?;
         plan.thinking_budget = params.thinking_token_budget;
         first.hand_over_reasoning(&plan, params);
-        let (has_stop, has_special_tokens) = (draft.shown.has_stop, draft.shown.has_special_tokens);
         refuse([
             ("messages", first.features.is_some()),
             // The engine would index its logits with it.
@@ -65,13 +64,12 @@ impl Vllm {
                 "stop_token_ids",
                 params.stop_token_ids.iter().flatten().any(|&it| it >= self.tokens.len()),
             ),
-            // The token that ends the answer would break its format.
-            (
-                "include_stop_str_in_output",
-                has_stop && has_special_tokens && params.structured_outputs.is_some(),
-            ),
         ])?;
 
+        // No token is shown that would break the answer's format.
+        let has_special_tokens = draft.shown.has_special_tokens && !plan.setup.has_headers();
+        let is_free = params.structured_outputs.is_none() && plan.setup.tools.is_none();
+        let has_stop = draft.shown.has_stop && is_free && !plan.setup.has_headers();
         let special_tokens = plan.marks.special_tokens.clone();
         if has_stop || has_special_tokens {
             // Those that are shown are text like any other to a parser.
