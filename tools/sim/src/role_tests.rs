@@ -12,7 +12,7 @@ use baton_transport::FenceKind;
 use crate::faults::Harm;
 use crate::models::{ModelSetup, Naming};
 use crate::setup::{Engine, Setup};
-use crate::{ELASTIC_SEEDS_FROM, Scenario};
+use crate::{CLASS_SEEDS, ELASTIC_SEEDS_FROM, Scenario};
 
 fn elastic(prefill: usize, decode: usize, pages: u32) -> Scenario {
     let mut scenario = Scenario::calm(pages);
@@ -206,5 +206,6 @@ fn promises_hold_with_elastic_roles_in_front_of_vllm() {
         assert!(run.problems.is_empty(), "seed {seed}: {:?}", run.problems);
         run.hits.role_changes
     };
-    assert!((ELASTIC_SEEDS_FROM..).take(100).map(run).sum::<u64>() > 50);
+    let with_classes = (CLASS_SEEDS.start + ELASTIC_SEEDS_FROM..).take(50);
+    assert!((ELASTIC_SEEDS_FROM..).take(50).chain(with_classes).map(run).sum::<u64>() > 50);
 }

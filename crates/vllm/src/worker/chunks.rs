@@ -53,7 +53,8 @@ impl Chunks {
         }
         let within = |time: Duration, step_tokens: usize| {
             let steps = time.div_duration_f64(cost.of_one_more()) / step_tokens as f64;
-            (steps as u16).max(1) as usize * step_tokens
+            // It is not a number for an engine that takes no time, and `min` passes over that.
+            steps.min(u16::MAX.into()).max(1.0) as usize * step_tokens
         };
         let lent = self.lent_tokens.map(|it| it.clamp(1, u16::MAX.into()) * LENT_STEPS as usize);
         let usual = lent.unwrap_or_else(|| within(CHUNK_TIME, CHUNK_STEP_TOKENS));
