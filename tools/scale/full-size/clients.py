@@ -16,6 +16,7 @@ class Clients:
     start_at: int
     # How much of the agents' trace earlier runs have sent, so that its conversations go on. Chat is new in each.
     skip: int
+    drain: int
     calls_next_release: bool
 
     def chat(self, duration: int, warmup: int, more: list[str]) -> subprocess.Popen[bytes]:
@@ -45,7 +46,8 @@ class Clients:
         fleet, host = self.nodes.fleet, self.nodes.host
         senders = fleet.of_kind(Kind.EDGE, Kind.CLIENTS)
         shard = senders.index(host) if host.has_clients else 0
-        flags += [f"--shard={shard}/{len(senders)}", "--drain=15", f"--out={name}.bench"]
+        flags += [f"--shard={shard}/{len(senders)}", f"--drain={self.drain}", f"--out={name}.bench"]
+        flags += [it for it in fleet.up_flags if it == "--sampled"]
         if host.has_clients:
             flags += ["--http2", "--streams-per-connection=2000", f"--control-port={CONTROL_PORT}"]
             flags += ["--reconnect", "--avoid-lost-zones", *self.gateways(shard)]
@@ -63,5 +65,5 @@ class Clients:
         return [f"--url={joined(urls)}", f"--spare-url={joined(self.urls(spares, is_upgraded))}"]
 
     def urls(self, hosts: list[Host], is_upgraded: bool) -> list[str]:
-        ports = [first_gateway_port(is_upgraded) + it for it in range(self.nodes.fleet.gateways)]
-        return [f"http://{host.name}:{port}" for host in hosts for port in ports]
+        places = range(self.nodes.fleet.gateways)
+        return [f"http://{host.name}:{first_gateway_port(host, is_upgraded) + it}" for host in hosts for it in places]

@@ -3,12 +3,16 @@
 import tomllib
 from dataclasses import dataclass
 from enum import Enum
+from itertools import accumulate, pairwise
 from pathlib import Path
+
+REPLICAS_PER_SHARD = 5
+TABLE_PORT = 7000
 
 
 class Kind(Enum):
     ETCD = "etcd"
-    TABLE = "table"  # A replica of the ID table.
+    TABLE = "table"  # Replicas of the ID table.
     WORKERS = "workers"
     EDGE = "edge"  # Gateways, and the clients that call them.
     GATEWAYS = "gateways"  # Gateways alone, so that they can be cut off from their clients.
@@ -29,6 +33,10 @@ class Host:
     def has_clients(self) -> bool:
         return self.kind in (Kind.EDGE, Kind.CLIENTS)
 
+    def port(self, usual: int) -> int:
+        """A rehearsal's hosts are 127.0.0.1, 127.0.0.2 and so on, and share one machine's ports."""
+        return usual + 20 * int(self.name.rpartition(".")[2]) if self.name.startswith("127.") else usual
+
 
 @dataclass(frozen=True)
 class Fleet:
@@ -45,7 +53,8 @@ class Fleet:
     batch_rate: float
     trace: str
     trace_copies: int
-    shards: int = 1
+    shards: int
+    table_flags: list[str]
 
     @staticmethod
     def read(path: Path) -> "Fleet":
@@ -68,6 +77,20 @@ class Fleet:
         """Those hosts, with the zones taking turns."""
         hosts = [host for host in self.hosts if host.kind in kinds]
         return sorted(hosts, key=lambda host: [it for it in hosts if it.zone == host.zone].index(host))
+
+    @property
+    def replicas(self) -> list[tuple[Host, int]]:
+        """Each replica's host and port, in the order of their ordinals. Its admin port is the next."""
+        hosts, count = self.of_kind(Kind.TABLE), self.shards * REPLICAS_PER_SHARD
+        dealt = [(hosts[it % len(hosts)], it // len(hosts)) for it in range(count)]
+        return [(host, host.port(TABLE_PORT + 2 * place)) for host, place in dealt]
+
+    def workers_of(self, host: Host) -> tuple[list[int], list[int]]:
+        """How many prefill and decode workers of each model it has. They are dealt to the hosts in turn."""
+        hosts = self.of_kind(Kind.WORKERS)
+        ends = accumulate(self.prefill + self.decode, initial=0)
+        counts = [len(range(*it)[(hosts.index(host) - it[0]) % len(hosts) :: len(hosts)]) for it in pairwise(ends)]
+        return counts[: len(self.prefill)], counts[len(self.prefill) :]
 
     @property
     def zones(self) -> list[str]:

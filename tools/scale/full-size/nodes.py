@@ -15,7 +15,8 @@ from typing import Any
 from fleet import Fleet, Host, Kind
 
 CONTROL_PORT = 7999
-TABLE_PORT = 7000
+TRACES_PORT = 4318
+TRACED_PERCENT = 1
 TABLE_DIRECTORY = "table"
 
 
@@ -23,14 +24,9 @@ def joined(items: Iterable[object]) -> str:
     return ",".join(map(str, items))
 
 
-def first_gateway_port(is_upgraded: bool) -> int:
+def first_gateway_port(host: Host, is_upgraded: bool) -> int:
     """An upgrade starts a host's new gateways beside the old ones, which then drain."""
-    return 8100 if is_upgraded else 8000
-
-
-def table_port(shard: int) -> int:
-    """A host of the table has a replica of each shard. Its admin port is the next."""
-    return TABLE_PORT + 2 * shard
+    return host.port(8010 if is_upgraded else 8000)
 
 
 def start(name: str, command: list[str]) -> None:
@@ -65,9 +61,9 @@ def stop_all(names: list[str], by: signal.Signals) -> None:
 class Nodes:
     def __init__(self, fleet: Fleet, host: Host) -> None:
         self.fleet, self.host = fleet, host
-        self.replicas = fleet.of_kind(Kind.TABLE)
+        self.replica_ports = {ordinal: port for ordinal, (it, port) in enumerate(fleet.replicas) if it == host}
         self.etcd_hosts = fleet.of_kind(Kind.ETCD)
-        replicas = joined(f"{it.name}:{table_port(shard)}" for shard in range(fleet.shards) for it in self.replicas)
+        replicas = joined(f"{it.name}:{port}" for it, port in fleet.replicas)
         self.table_flags = [f"--ids={replicas}", f"--shards={fleet.shards}", f"--secret-file={fleet.secret_file}"]
 
     @property
@@ -82,14 +78,29 @@ class Nodes:
     def processes(self) -> list[str]:
         """The names under which this release's processes are started here."""
         if self.host.kind is Kind.TABLE:
-            return [f"{self.state_dir}-{shard}" for shard in range(self.fleet.shards)]
+            return [f"{self.state_dir}-{ordinal}" for ordinal in self.replica_ports]
         return [self.state_dir]
 
     def listed(self) -> list[dict[str, Any]]:
+        """This host's nodes, as `baton up` lists them once they all serve."""
+        if self.host.kind is Kind.TABLE:
+            return [
+                {"name": name, "role": "ids", "pid": int(path.read_text()), "admin": f"http://127.0.0.1:{port + 1}"}
+                for name, port in zip(self.processes, self.replica_ports.values(), strict=True)
+                if (path := Path(f"{name}.pid")).exists()
+            ]
         try:
             return list(json.loads(Path(self.state_dir, "fleet.json").read_text())["nodes"])
         except FileNotFoundError:
             return []
+
+    def start_seconds(self) -> float | None:
+        """How long `baton up` took until all its nodes served, if none has restarted since."""
+        files = Path(f"{self.state_dir}.pid"), Path(self.state_dir, "fleet.json")
+        with suppress(FileNotFoundError):
+            began, served = (it.stat().st_mtime for it in files)
+            return round(served - began, 2)
+        return None
 
     def pids(self, role: str) -> list[int]:
         return [node["pid"] for node in self.listed() if node["role"] == role]
@@ -99,6 +110,10 @@ class Nodes:
             start("control", [self.fleet.program, "bench", "control", f"--listen=0.0.0.0:{CONTROL_PORT}"])
         self.start_etcd()
         self.start_baton()
+
+    def found_table(self) -> None:
+        for words in ["init"], ["confirm", "--none-lost"]:
+            subprocess.run([self.fleet.program, "ids", *words, *self.table_flags], check=True)
 
     def down(self) -> None:
         for path in Path().glob("*.pid"):
@@ -142,21 +157,23 @@ class Nodes:
         etcd = joined(f"http://{it.name}:2379" for it in self.etcd_hosts)
         flags = [*self.table_flags, f"--zone={host.zone}"]
         if host.kind is Kind.TABLE:
-            for shard, process in enumerate(self.processes):
-                ordinal = shard * len(self.replicas) + self.replicas.index(host)
-                own = [f"--ordinal={ordinal}", f"--listen=0.0.0.0:{table_port(shard)}"]
-                own += [f"--advertise={host.name}", f"--data-dir={TABLE_DIRECTORY}/{shard}"]
-                start(process, [program, "ids", *own, *flags])
+            for process, (ordinal, port) in zip(self.processes, self.replica_ports.items(), strict=True):
+                own = [f"--ordinal={ordinal}", f"--listen=0.0.0.0:{port}"]
+                own += [f"--advertise={host.name}", f"--data-dir={TABLE_DIRECTORY}/{ordinal}"]
+                start(process, [program, "ids", *own, *flags, *fleet.table_flags])
             return
         name = socket.gethostbyname(host.name) if is_replacement else host.name
-        base_port = 10_000 + 1000 * self.is_upgraded + 2000 * is_replacement
+        base_port = host.port(10_000 + 1000 * self.is_upgraded + 2000 * is_replacement)
         flags += [f"--etcd={etcd}", f"--host={name}", f"--base-port={base_port}", f"--state-dir={self.state_dir}"]
-        flags += [f"--port={first_gateway_port(self.is_upgraded)}", "--insecure-without-api-keys", "--faults"]
+        flags += [f"--port={first_gateway_port(host, self.is_upgraded)}", "--insecure-without-api-keys", "--faults"]
         if host.kind is Kind.WORKERS:
-            flags += ["--gateways=0", f"--prefill={joined(fleet.prefill)}", f"--decode={joined(fleet.decode)}"]
+            prefill, decode = fleet.workers_of(host)
+            flags += ["--gateways=0", f"--prefill={joined(prefill)}", f"--decode={joined(decode)}"]
             flags += [f"--served-model-name={model}" for model in fleet.models]
         elif host.has_gateways:
             flags += [f"--gateways={fleet.gateways}", "--prefill=0", "--decode=0"]
+            flags += [f"--otlp-endpoint=http://127.0.0.1:{host.port(TRACES_PORT)}"]
+            os.environ["BATON_OTLP_PERCENT"] = str(TRACED_PERCENT)
         else:
             return
         start(self.state_dir, [program, "up", *flags, *fleet.up_flags])

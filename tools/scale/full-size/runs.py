@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fleet import Kind
+from fleet import REPLICAS_PER_SHARD, Kind
 from nodes import Nodes
 
 Steps = Iterator[tuple[float, Callable[[], object]]]
@@ -25,6 +25,8 @@ class Run:
     marks: list[str] = field(default_factory=list)
     chat_warmup: int = 30
     agents_warmup: int = 30
+    # How long the streams that are open at the end have to finish.
+    drain: int = 15
     chat_flags: list[str] = field(default_factory=list)
     # Between these seconds there is twice the chat, and each of the agents' requests is sent under two IDs.
     doubled: tuple[int, int] | None = None
@@ -39,7 +41,7 @@ def every_day(nodes: Nodes, zone: str) -> Steps:
     fleet, host = nodes.fleet, nodes.host
     workers, gateways = fleet.of_kind(Kind.WORKERS), fleet.of_kind(Kind.EDGE, Kind.GATEWAYS)
     if host.kind is Kind.TABLE:
-        yield 35 + 8 * nodes.replicas.index(host), nodes.upgrade
+        yield 35 + 8 * (min(nodes.replica_ports) % REPLICAS_PER_SHARD), nodes.upgrade
     elif host.kind is Kind.WORKERS:
         yield 75 + 180 * workers.index(host) / len(workers), nodes.upgrade
     elif host.has_gateways:
@@ -97,7 +99,7 @@ def pin(pids: list[int], cores: list[int]) -> None:
 
 
 RUNS = {
-    "peak": Run(900, nothing, chat_warmup=120, agents_warmup=400),
+    "peak": Run(900, nothing, chat_warmup=120, agents_warmup=400, drain=120),
     "every-day": Run(
         330,
         every_day,

@@ -1,6 +1,7 @@
-"""Records what a host's cores, memory and nodes are doing, so that a miss can be traced."""
+"""Records what a host's cores, disk, network and nodes are doing, so that a miss can be traced."""
 
 import json
+import lzma
 import os
 import time
 import urllib.request
@@ -9,64 +10,80 @@ from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
 from threading import Event
+from typing import Any
 
-from fleet import Kind
-from nodes import Nodes, table_port
+from nodes import Nodes
 
-# Asking every worker would take a good part of a core.
-WORKERS_ASKED = 16
+# Each worker's own figures are kept too. Of the histograms, only these keep their buckets.
+OF_EACH_WORKER = "pass_seconds_total", "step_seconds_total", "streams"
+HISTOGRAMS = "commit_time_seconds", "token_delay_seconds"
 
 
-def record(nodes: Nodes, start_at: int, is_over: Event) -> None:
+def record(nodes: Nodes, generators: list[int], start_at: int, is_over: Event) -> None:
     """Writes a line of JSON every two seconds. Its counters count from each process's start."""
-    with open("samples.jsonl", "w") as file:
+    with lzma.open("samples.jsonl.xz", "wt", preset=2) as file:
         while not is_over.wait(2 - (time.time() - start_at) % 2):
-            sample = {"at": round(time.time() - start_at), **machine(), **processes(nodes), **metrics(nodes)}
-            print(json.dumps(sample), file=file, flush=True)
+            sample = {"at": round(time.time() - start_at, 2), "start_seconds": nodes.start_seconds()}
+            sample |= machine() | processes(nodes, generators) | metrics(nodes)
+            print(json.dumps(sample), file=file)
 
 
-def seconds(ticks: list[str]) -> float:
+def seconds(*ticks: str) -> float:
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-def machine() -> dict[str, float]:
-    ticks = Path("/proc/stat").read_text().split()
+def probe_ms() -> float:
+    """The CPU time of a fixed piece of work, which tells a slow machine from a busy one."""
+    began = time.thread_time()
+    sum(it * it for it in range(20_000))
+    return round((time.thread_time() - began) * 1000, 2)
+
+
+def machine() -> dict[str, Any]:
+    user, nice, system, idle, iowait, irq, softirq, steal = Path("/proc/stat").read_text().split()[1:9]
     memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
     names, values = (it.split() for it in Path("/proc/net/snmp").read_text().splitlines() if it.startswith("Tcp:"))
     tcp = dict(zip(names, values, strict=True))
+    disks = [it.read_text().split() for it in Path("/sys/block").glob("*/stat") if (it.parent / "device").exists()]
     return {
-        "cpu_seconds": seconds(ticks[1:4] + ticks[6:8]),
-        "idle_seconds": seconds(ticks[4:6]),
+        "cores": os.cpu_count(),
+        "probe_ms": probe_ms(),
+        "cpu_seconds": seconds(user, nice, system, irq, softirq),
+        "idle_seconds": seconds(idle),
+        "iowait_seconds": seconds(iowait),
+        "stolen_seconds": seconds(steal),
+        "disk_busy_seconds": sum(int(it[9]) for it in disks) / 1000,
+        "disk_written_mb": sum(int(it[6]) for it in disks) * 512 // 10**6,
         "memory_available_mib": int(memory["MemAvailable:"]) // 1024,
         **{f"tcp_{it}": int(tcp[it]) for it in ("CurrEstab", "ActiveOpens", "OutSegs", "RetransSegs")},
     }
 
 
-def processes(nodes: Nodes) -> dict[str, float]:
+def processes(nodes: Nodes, generators: list[int]) -> dict[str, Any]:
     cpu: defaultdict[str, float] = defaultdict(float)
     running = [(role, it.get(key)) for it in nodes.listed() for role, key in ((it["role"], "pid"), ("nic", "nic_pid"))]
-    if nodes.host.kind is Kind.TABLE:
-        running = [("ids", path.read_text()) for path in Path().glob(f"{nodes.state_dir}-*.pid")]
-    for role, pid in running:
+    for role, pid in [*running, *(("generator", it) for it in [*generators, os.getpid()])]:
         with suppress(OSError):
-            cpu[f"{role}_cpu_seconds"] += seconds(Path(f"/proc/{pid}/stat").read_text().split()[13:15])
-            if role in ("gateway", "ids"):
-                main_thread = Path(f"/proc/{pid}/task/{pid}/stat").read_text()
-                cpu[f"{role}_main_thread_seconds"] += seconds(main_thread.split()[13:15])
-    return cpu
+            user, kernel = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
+            cpu[f"{role}_user_seconds"] += seconds(user)
+            cpu[f"{role}_kernel_seconds"] += seconds(kernel)
+            ran, queued, _ = Path(f"/proc/{pid}/schedstat").read_text().split()
+            cpu[f"{role}_main_thread_seconds"] += int(ran) / 1e9
+            cpu[f"{role}_main_thread_queued_seconds"] += int(queued) / 1e9
+    return {name: round(value, 2) for name, value in cpu.items()}
 
 
-def metrics(nodes: Nodes) -> dict[str, float]:
+def metrics(nodes: Nodes) -> dict[str, Any]:
     """Each series, summed over the nodes that answered."""
-    admins = [it["admin"] for it in nodes.listed()]
-    if nodes.host.kind is Kind.TABLE:
-        admins = [f"http://127.0.0.1:{table_port(shard) + 1}" for shard in range(nodes.fleet.shards)]
     sums: defaultdict[str, float] = defaultdict(float)
-    for admin in admins[:: len(admins) // WORKERS_ASKED + 1]:
-        with suppress(OSError, HTTPException), urllib.request.urlopen(f"{admin}/metrics", timeout=1) as reply:
-            for line in reply.read().decode().splitlines():
-                if line.startswith("baton_") and "_bucket{" not in line:
-                    series, _, value = line.rpartition(" ")
-                    sums[series.removeprefix("baton_")] += float(value)
-            sums["nodes_asked"] += 1
-    return {series: round(value, 3) for series, value in sums.items() if value}
+    workers = {}
+    for node in nodes.listed():
+        with suppress(OSError, HTTPException), urllib.request.urlopen(f"{node['admin']}/metrics", timeout=1) as reply:
+            lines = [it.removeprefix("baton_") for it in reply.read().decode().splitlines() if not it.startswith("#")]
+            lines = [it for it in lines if it.startswith(HISTOGRAMS) or not ("_bucket{" in it or "tenant=" in it)]
+            own = {series: float(value) for series, _, value in (it.rpartition(" ") for it in lines if it)}
+            for series, value in [*own.items(), ("nodes_asked", 1)]:
+                sums[series] += value
+            if node["role"] in ("prefill", "decode"):
+                workers[node["name"]] = [round(own[it], 1) for it in OF_EACH_WORKER]
+    return {series: round(value, 4) for series, value in sums.items() if value} | {"each_worker": workers}
