@@ -2,6 +2,7 @@
 
 import argparse
 import resource
+import signal
 import subprocess
 import sys
 import time
@@ -47,12 +48,14 @@ def take_part(nodes: Nodes, args: argparse.Namespace) -> int:
     generators = []
     if host.kind not in (Kind.ETCD, Kind.TABLE):
         more = run.chat_flags + (clients.as_much_chat_again(*run.doubled) if run.doubled else [])
-        generators.append(clients.chat(duration, min(run.chat_warmup, duration // 2), more))
+        generators.append(clients.chat(duration, min(run.chat_warmup, duration * 2 // 3), more))
     if host.has_clients and nodes.fleet.trace_copies:
-        generators.append(clients.agents("agents", 0, duration, min(run.agents_warmup, duration // 2)))
+        generators.append(clients.agents("agents", 0, duration, min(run.agents_warmup, duration * 2 // 3)))
         if run.doubled:
             generators.append(clients.agents("more-agents", *run.doubled, warmup=0))
     is_over = Event()
+    # A run that is cut short keeps its samples and traces.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     Thread(target=samples.record, args=(nodes, [it.pid for it in generators], args.start_at, is_over)).start()
     if host.has_gateways:
         Thread(target=traces.collect, args=(host.port(TRACES_PORT), args.start_at, is_over)).start()

@@ -2,6 +2,7 @@
 
 import json
 import lzma
+import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -120,6 +121,24 @@ def phases(workers: list[Machine], gateways: list[Machine], end: int) -> None:
         spread(f"A token waits for {name}, ms", {it.host.name: it.mean_ms(histogram) for it in gateways})
 
 
+def clients(fleet: Fleet, name: str, end: int) -> None:
+    """What each host's own clients saw."""
+    reports = {}
+    for host in fleet.of_kind(Kind.EDGE, Kind.CLIENTS):
+        command = [fleet.program, "bench", "merge", "--json", f"{host.name}/{name}.bench"]
+        reports[host.name] = json.loads(subprocess.run(command, capture_output=True).stdout.splitlines()[0])
+    figures: dict[str, Callable[[Line], float]] = {
+        "the last token comes, s after the last request": lambda it: (
+            max(second for second, moment in enumerate(it["timeline"], 1) if moment["tokens"]) - end
+        ),
+        "the typical first token, ms": lambda it: it["first_token"]["p50_ms"],
+        "the slowest 1%, ms": lambda it: it["first_token"]["p99_ms"],
+        "not good, %": lambda it: 100 - it["good_percent"],
+    }
+    for label, figure in figures.items():
+        spread(f"A host's {name}: {label}", {host: figure(it) for host, it in reports.items()})
+
+
 def least_step_ms(workers: list[Machine], traces: list[Line], seconds: int) -> float:
     """A step of the `quillmark` profile, if all the workers that passes leave free shared the streams evenly."""
     decoding = sum(it.nodes - it.rate("pass_seconds_total") for it in workers)
@@ -166,6 +185,8 @@ def report(fleet: Fleet, begin: int, end: int) -> None:
     leaders = [it for it in replicas if it.scored[-1].get("table_is_leader")]
     followers = [it for it in replicas if it not in leaders]
     phases(workers, gateways, end)
+    for name in ["chat", "agents"] if fleet.trace_copies else ["chat"]:
+        clients(fleet, name, end)
     cores({"of workers": workers, "of gateways": gateways, "of leaders": leaders, "of followers": followers})
 
     traces = [trace | {"host": it.host.name} for it in gateways for trace in read(it.host, "traces")]
