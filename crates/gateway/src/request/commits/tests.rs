@@ -173,3 +173,17 @@ fn an_unlogged_answer_waits_for_nothing() {
     assert_eq!((commits.append(now, 3), commits.step(now, false)), (None, Step::Wait));
     assert!(commits.is_writing() && commits.deliverable() >= 3);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was timed from the commit before")]
+    fn a_commit_is_timed_from_its_own_append() {
+        let mut commits = Request::writing().commits;
+        commits.append(TICK, 4);
+        assert_eq!(commits.committed(5 * TICK, 1, 3), Some(5 * TICK));
+        let took = commits.committed(6 * TICK, 1, 4);
+        assert_eq!(took, Some(5 * TICK), "it was timed from the commit before");
+    }
+}
