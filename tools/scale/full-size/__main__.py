@@ -67,7 +67,8 @@ def take_part(nodes: Nodes, args: argparse.Namespace) -> int:
             print(f"{step.__name__} from {at:.0f} s to {time.time() - args.start_at:.0f} s", flush=True)
         # The last samples show the pools once the clients have gone.
         time.sleep(max(0, args.start_at + duration + run.drain + 6 - time.time()))
-        return int(any([generator.wait() for generator in generators]))
+        failed = [generator.wait() for generator in generators]
+        return int(any(failed))
     finally:
         is_over.set()
 

@@ -126,7 +126,8 @@ def clients(fleet: Fleet, name: str, end: int) -> None:
     reports = {}
     for host in fleet.of_kind(Kind.EDGE, Kind.CLIENTS):
         command = [fleet.program, "bench", "merge", "--json", f"{host.name}/{name}.bench"]
-        reports[host.name] = json.loads(subprocess.run(command, capture_output=True).stdout.splitlines()[0])
+        merged = subprocess.run(command, stdout=subprocess.PIPE, check=False)
+        reports[host.name] = json.loads(merged.stdout.splitlines()[0])
     figures: dict[str, Callable[[Line], float]] = {
         "the last token comes, s after the last request": lambda it: (
             max(second for second, moment in enumerate(it["timeline"], 1) if moment["tokens"]) - end
