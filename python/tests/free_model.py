@@ -4,7 +4,8 @@ from collections import deque
 
 from vllm.v1.outputs import ModelRunnerOutput
 
-TOKEN = 260
+# SmolLM2's "a", which the worker's first grammar allows.
+TOKEN = 81
 outputs = deque()
 
 

@@ -18,7 +18,8 @@ WARM_UP_S = 10
 
 
 def free_engine(role: str, streams: int) -> Vllm:
-    vllm = engine(role, LOGS, role, settings={"second_tier": False, "pages": 2 * streams})
+    settings = {"second_tier": False, "pages": 2 * streams, "weights": "none"}
+    vllm = engine(role, LOGS, role, settings=settings)
     # One small layer, so that every stream has its blocks.
     sizes = {"num_hidden_layers": 1, "num_attention_heads": 1, "num_key_value_heads": 1}
     sizes |= {"hidden_size": 32, "head_dim": 32, "intermediate_size": 32}
