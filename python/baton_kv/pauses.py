@@ -4,7 +4,7 @@ One of them yields, for as long as the other lasts. But it would fail with no fi
 goes first until it has one, from when its grammar is ready.
 """
 
-from collections import Counter
+from collections import defaultdict
 from typing import Any, NamedTuple
 
 from vllm.v1.request import Request
@@ -57,6 +57,9 @@ class Pauses:
             others.discard(request)
 
     def is_paused(self, request: Request) -> bool:
+        """It is asked of every running request in every step."""
+        if not self._yielding:
+            return False
         if any(self._is_beginning(it) for it in self._yielding.get(request, ())):
             return True
         yields = any(request in others for others in self._yielding.values())
@@ -68,15 +71,15 @@ class Pauses:
 
         One that is being computed again stays behind its class, or it would take up whole steps.
         """
-        held: Counter[Account] = Counter()
+        held: defaultdict[Account, int] = defaultdict(int)
+        accounts, nobody = self._accounts, Account()
         for request in running:
-            held[self._accounts.get(request, Account())] += request.num_tokens
-
-        def claim(request: Request) -> tuple[bool, bool, float]:
-            account = self._accounts.get(request, Account())
-            return account.is_batch, request.is_prefill_chunk, held[account] / account.weight
-
-        running.sort(key=claim)
+            held[accounts.get(request, nobody)] += request.num_tokens
+        claims = {
+            it: [(it.is_batch, is_chunk, tokens / it.weight) for is_chunk in (False, True)]
+            for it, tokens in held.items()
+        }
+        running.sort(key=lambda it: claims[accounts.get(it, nobody)][it.is_prefill_chunk])
 
     def _named(self, streams: object) -> set[Request]:
         if not isinstance(streams, list) or not streams:
