@@ -125,6 +125,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [`cached_tokens` after a second attempt](cached-tokens-after-a-retry.md)
 - [Reserving a likely answer](reserving-a-likely-answer.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
+- [The engine link](the-engine-link.md)
 - [Pricing a cached prompt](pricing-a-cached-prompt.md)
 - [A second tier with vLLM](a-second-tier-with-vllm.md)
 - [Pulling pages before they exist, and from a running stream](pulling-early.md)
