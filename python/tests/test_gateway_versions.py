@@ -24,7 +24,8 @@ def fleet(logs: Path, other_model: Path) -> Iterator[Fleet]:
     prefills[1].command += ["--chat-template", TEMPLATE]
     models = [MODEL, MODEL, other_model]
     decodes = [engine(f"vllm-{i}", logs, "kv_consumer", model=it) for i, it in enumerate(models)]
-    for vllm in decodes:
+    # Both stages must have the same class, but only a decode is given a seed.
+    for vllm in prefills + decodes:
         vllm.command += ["--worker-extension-cls", "poison.Poison"]
         vllm.environment["PYTHONPATH"] += f":{Path(__file__).parent}"
     objectives = "--ttft-objective=3s", "--ttft-objective-per-1k=3s"

@@ -90,7 +90,9 @@ def attached(config: VllmConfig) -> BatonConnector:
     """As in a vLLM that serves Baton's own worker."""
     it, core = connector(config), mock.create_autospec(EngineCoreProc, instance=True)
     core.scheduler = mock.create_autospec(Scheduler, instance=True)
-    core.model_executor = mock.Mock()
+    core.scheduler.kv_cache_manager = it._kv_cache_manager
+    core.scheduler.need_mamba_block_aligned_split = False
+    core.model_executor, core.output_queue = mock.Mock(), mock.Mock()
     core.structured_output_manager = StructuredOutputManager(config)
     EngineCoreProc.collective_rpc(core, hooks.ATTACH)
     return it
