@@ -29,6 +29,9 @@ def fleet(logs: Path) -> Iterator[Fleet]:
     # So that a long prompt has several chunks on any machine.
     engines[0].command += ["--max-num-batched-tokens=128", "--max-num-seqs=16"]
     with behind_gateways(engines, 1, "--ttft-objective=60s") as fleet:
+        # Until a second after that, samples cross too.
+        wait_until(lambda: all(it.sidecar()["has_moved_pages"] for it in engines), "all had paths")
+        time.sleep(3)
         yield fleet
 
 
@@ -95,15 +98,15 @@ def test_a_long_prompts_first_pages_arrive_before_its_last_are_computed(
     fleet: Fleet, judge: Judge
 ) -> None:
     prefill, *decodes = fleet.engines
-    staged, abandoned = "baton_pages_staged_total", "baton_tickets_quarantined_total"
-    before = total(staged, prefill), total(abandoned, *decodes), computed(*decodes)
+    staged, sent = "baton_pages_staged_total", "baton_pages_sent_total"
+    before = total(staged, prefill), total(sent, prefill), computed(*decodes)
     with asking(fleet, long_prompt()) as answer, stopped_in_mid_prompt(fleet):
         arrived, pages = pages_arrived(fleet), total(staged, prefill) - before[0]
     print(f"{arrived} pages had arrived when {pages} were staged")
     assert 0 < arrived <= pages < LONG_TOKENS // BLOCK_TOKENS
     judge.expect([answer.result()])
-    # That ticket brought them all, and decode has computed only the last token.
-    assert total(abandoned, *decodes) == before[1]
+    # Each page has crossed once, and decode has computed only the last token.
+    assert total(sent, prefill) - before[1] == total(staged, prefill) - before[0]
     wait_until(lambda: computed(*decodes) == before[2] + 1, "vLLM counted it", 60)
     expect_pages_back(fleet)
 
