@@ -29,6 +29,7 @@ The same save before a step is what hands a running request off.
 All on CPU, with vLLM 0.32 and random weights.
 
 - With windows (fp32), Gated DeltaNet (bf16) and Mamba2 (fp32), every logprob equalled one plain vLLM's exactly, cold, warm and extended. Leaving any group out, or passing the cut by one token, changed a token or moved a logprob by 0.079 or more.
+- A tiny DeepSeek-V4 runs on vLLM's own kernels for CPU, with Triton's interpreter for its tables. Its five groups crossed in `fp8_ds_mla`, and ten lengths from 3 to 258 tokens were exact. Leaving any group out was seen.
 - An earlier prototype could only say "within 0.05" for bf16. Exactness came from the test: the prompt's last token is one that the plain vLLM drew, so both compute it in a step of its own.
 - **Wrong guess:** extended prompts differed by 0.0003, and once by a token. Baton was going on from blocks that an answer had left, and the plain vLLM computed those again in one chunk. With dense retention there, they are equal.
 - A toy model on vLLM's real scheduler runs nine shapes at a millisecond a step, on 0.32 and 0.36. It found a hang: with a lookahead of three and a state, a decode that begins one token before a block's end is never scheduled.
@@ -54,6 +55,6 @@ A name has no rank in it, so slicing pages for unlike ranks can come later. The 
 
 ## Not done
 
-- Rings, compression and indexers have run only in the toy model, which has no kernels.
+- Rings and replayed windows have run only in the toy model, which has no kernels. No prompt was long enough for an indexer to leave a token out.
 - An answer's older checkpoints are left to the pool's LRU, though only its last is of use.
 - A smaller group's page is padded to the largest, in the pool and on the wire.
