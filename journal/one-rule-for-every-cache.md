@@ -30,6 +30,10 @@ All on CPU, with vLLM 0.32 and random weights.
 
 - With windows (fp32), Gated DeltaNet (bf16) and Mamba2 (fp32), every logprob equalled one plain vLLM's exactly, cold, warm and extended. Leaving any group out, or passing the cut by one token, changed a token or moved a logprob by 0.079 or more.
 - A tiny DeepSeek-V4 runs on vLLM's own kernels for CPU, with Triton's interpreter for its tables. Its five groups crossed in `fp8_ds_mla`, and ten lengths from 3 to 258 tokens were exact. Leaving any group out was seen.
+- Gemma 3's shape now has 277,952 tokens at a context of 32,768, exactly as with NIXL.
+- A drain moved a Mamba2 stream (fp32, one large block) in mid-answer, and all 300 logprobs stayed within 0.0001 of an unmoved stream's. That was run once, and CI moves recurrent streams only in the toy model.
+  A Gated DeltaNet stream in bf16 moved by up to 0.03 in its next twelve tokens, and later drew other text. That is probably rounding, since the new decode computes the tokens made during the copy in one chunk.
+- LFM2 was of no use as a judge. On this CPU plain vLLM's own logprobs move by up to 0.24 in fp32, with whether a token was prefilled or decoded.
 - An earlier prototype could only say "within 0.05" for bf16. Exactness came from the test: the prompt's last token is one that the plain vLLM drew, so both compute it in a step of its own.
 - **Wrong guess:** extended prompts differed by 0.0003, and once by a token. Baton was going on from blocks that an answer had left, and the plain vLLM computed those again in one chunk. With dense retention there, they are equal.
 - A toy model on vLLM's real scheduler runs nine shapes at a millisecond a step, on 0.32 and 0.36. It found a hang: with a lookahead of three and a state, a decode that begins one token before a block's end is never scheduled.
