@@ -13,7 +13,8 @@ Its first run, after the fields above had been built, found what reading had mis
 | A response repeated none of its settings, such as `metadata`, `temperature` or `instructions` | It repeats them, up to 16 KiB |
 | `truncation: "auto"` was accepted and did nothing | vLLM truncates |
 | The 404 for a model lacked "does not exist" | It has those words |
-| With `return_tokens_as_token_ids`, `bytes` spelled the id | They are the token's |
+| With `return_tokens_as_token_ids`, the drawn token's `bytes` spelled its id | They are its text's |
+| Against vLLM 0.36: `min_tokens` in a message, and `documents` at `/tokenize`, were silently ignored | They are passed on |
 
 ## Where a prompt's scores are kept
 

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import httpx
 from clients import Json
-from fleet import HTTP, wait_until
+from fleet import BUILT_VERSION, HTTP, VERSION, wait_until
 
 CHAT, COMPLETIONS, RESPONSES = "/v1/chat/completions", "/v1/completions", "/v1/responses"
 MESSAGES, COUNT = "/v1/messages", "/v1/messages/count_tokens"
@@ -79,7 +79,7 @@ ECHOES: list[Json] = [
 SERVED = [
     Case("/v1/models", None),
     *either_way(GENERATORS, {}),
-    *at(GENERATORS, {"model": "other"}, {"temperature": -1}),
+    *at(GENERATORS, {"model": "other"}, {"temperature": -1}, {"min_tokens": 1}),
     *at(GENERATORS, RENDERED | {"cache_salt": "a", "temperature": 1, "top_k": 1, "top_p": 0.5}),
     *at(GENERATORS[:3], IDLE | PENALTIES | {"seed": 1, "min_p": 0.1}),
     *either_way(GENERATORS[:3], only(THE) | {"stop": "e t"}),
@@ -108,7 +108,7 @@ SERVED = [
     ),
     *either_way([CHAT], {"echo": True}),
     # vLLM refuses these, and a gateway has no need to.
-    Case(CHAT, {"thinking_token_budget": 9}, "status"),
+    *(Case(it, {"thinking_token_budget": 9}, "status") for it in (CHAT, RESPONSES)),
     Case(CHAT, {"n": 2}, "status"),
     *at(
         [CHAT, COMPLETIONS],
@@ -153,9 +153,8 @@ SERVED = [
         COUNTED | {"prompt": [[100, 200], [300]]},
         {"prompt": [100], "echo": True, "logprobs": 1, "return_tokens_as_token_ids": True},
         {"prompt": ["a b", "c"], "echo": True, "return_token_ids": True, "prompt_logprobs": 1},
-        # The second finds all of its prompt in the cache.
-        {"prompt": "b " * 70},
-        {"prompt": "b " * 70, "prompt_logprobs": 0},
+        # Prefill computes it in several chunks.
+        {"prompt": list(range(100, 600)), "echo": True, "logprobs": 0, "max_tokens": 0},
         {"prompt": LONG},
         {"prompt": LONG, "truncate_prompt_tokens": 3},
         {"prompt": ["a", LONG]},
@@ -172,6 +171,8 @@ SERVED = [
         {"text": {"format": {"type": "json_schema", "name": "s", "schema": ONE}}},
         {"tools": [{"type": "function"} | FUNCTION], "tool_choice": "auto"}
         | {"parallel_tool_calls": False},
+        {"safety_identifier": "a", "spaces_between_special_tokens": True},
+        {"prompt_cache_options": None, "prompt_cache_retention": None},
         {"input": LONG},
         {"input": LONG, "truncation": "auto"},
         {"prompt": {"id": "a"}},
@@ -190,7 +191,12 @@ SERVED = [
         {"messages": BEGUN, "continue_final_message": True, "add_generation_prompt": False}
         | {"tools": [{"type": "function", "function": FUNCTION}], "chat_template_kwargs": {}},
     ),
-    Case("/tokenize", {"messages": HI, "chat_template": "a"}),
+    *at(
+        ["/tokenize"],
+        {"messages": HI, "chat_template": "a"},
+        {"messages": HI, "documents": [{"text": "a"}], "reasoning_effort": "low"},
+        {"messages": HI, "response_format": {"type": "json_object"}},
+    ),
     *at(["/detokenize"], {"tokens": [START, 100, THE]}, {"tokens": []}, {"tokens": [-1]}),
 ]
 
@@ -198,6 +204,7 @@ SERVED = [
 REFUSED: Json = {
     "use_beam_search": True,
     "priority": 1,
+    "return_weight_versions": True,
     "background": True,
     "enable_response_messages": True,
     "thinking_token_budget": 1,
@@ -227,13 +234,13 @@ DIFFERENCES[RESPONSES] += ["cached_tokens", "cache_write_tokens"]
 ADDITIONS = {
     "/": ["cached_tokens", "cache_read_input_tokens", "cache_creation_input_tokens"],
     "/v1/models": ["type", "display_name", "created_at", "lifecycle"],
-    RESPONSES: ["logprobs"],
+    RESPONSES: ["logprobs", "prompt_cache_key", "safety_identifier"],
 }
 ADDITIONS["/v1/models"] += ["has_more", "first_id", "last_id"]
 
 # vLLM's routes that a gateway does not have.
 OTHER_ROUTES = ["/load", "/version", "/ping", "/metrics", "/kv_event_sources"]
-OTHER_ROUTES += ["/scale_elastic_ep", "/is_scaling_elastic_ep"]
+OTHER_ROUTES += ["/health_generate", "/v1/decisions", "/scale_elastic_ep", "/is_scaling_elastic_ep"]
 OTHER_ROUTES += ["/v1/responses/{response_id}", "/v1/responses/{response_id}/cancel"]
 OTHER_ROUTES += [
     "/v1/chat/completions/batch",
@@ -247,6 +254,13 @@ def is_listed(case: Case, path: str, plain_value: Any) -> bool:
     tables = [DIFFERENCES] if plain_value is not None else [DIFFERENCES, ADDITIONS]
     lists = (names for it in tables for route, names in it.items() if case.route.startswith(route))
     is_named = any(f".{name}." in f".{path}." for names in lists for name in names)
+    fields = case.fields or {}
+    # Later versions count no token for a limit of 0, and count a prompt that is too long.
+    if VERSION != BUILT_VERSION:
+        is_named |= fields.get("max_tokens") == 0 and path.endswith(
+            ("completion_tokens", "total_tokens")
+        )
+        is_named |= case.route == COUNT and LONG in str(fields)
     return is_named or bool(re.fullmatch(case.differs, path))
 
 

@@ -206,6 +206,8 @@ def test_the_gateway_reads_each_field_that_vllm_knows_and_passes_on_no_other(fle
         for name in every - names_in(model) if index < 3 else ():
             said = complaint(route, {name: [[None]]})
             is_renamed = name in ("max_completion_tokens", "stream_options", "tool_choice")
+            # A later version takes these in a response too.
+            is_renamed |= route == RESPONSES and name in ("min_tokens", "thinking_token_budget")
             assert is_renamed or not re.match("`.*` must be", said), (model, name, said)
 
 
@@ -352,7 +354,6 @@ def test_a_stop_string_that_could_begin_in_the_prompt_is_refused(fleet: Fleet) -
     [
         {"allowed_token_ids": [100]},
         {"bad_words": ["Hello"]},
-        {"min_tokens": 8},
         {"response_format": {"type": "json_object"}},
         {"n": 2},
     ],

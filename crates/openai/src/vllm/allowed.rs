@@ -58,7 +58,7 @@ pub(super) const ROUTES: [Route; 7] = [
         path: CHAT,
         prompt: &[
             ("messages", Must(List(ANY, &MESSAGE))),
-            ("documents", May(List(ANY, &Map(16, &Text, &Text)))),
+            DOCUMENTS,
         ],
         limits: MAX_TOKENS,
         limit: "max_completion_tokens",
@@ -98,6 +98,7 @@ pub(super) const ROUTES: [Route; 7] = [
         limit: "",
         options: &[&[
             ("tools", May(List(ANY, &TOOL))), ("chat_template_kwargs", May(Schema)),
+            DOCUMENTS, ("reasoning_effort", May(EFFORT)), ("response_format", May(RESPONSE_FORMAT)),
             ("add_generation_prompt", May(Bool)), ("continue_final_message", May(Bool)),
             ("add_special_tokens", May(Bool)), ("return_token_strs", May(Bool)),
             ("chat_template", NEVER), ("media_io_kwargs", Only("{}")), ("mm_processor_kwargs", Only("{}")),
@@ -138,6 +139,8 @@ const STOP_TOKENS_MAX: usize = 100;
 /// Logits are floats. Scaled by much more than this, they become infinite or NaN, and any token is drawn.
 const SCALE_MAX: f64 = 1e9;
 
+const DOCUMENTS: Field = ("documents", May(List(ANY, &Map(16, &Text, &Text))));
+
 const MAX_TOKENS: &[Field] =
     &[("max_completion_tokens", May(Integer)), ("max_tokens", May(Integer))];
 
@@ -149,13 +152,12 @@ const SAMPLING: &[Field] = &[
     ("repetition_penalty", May(Between(1.0 / SCALE_MAX, SCALE_MAX))),
     ("logit_bias", May(Map(TOKEN_IDS_MAX, &TokenKey, &Number))),
     ("structured_outputs", May(STRUCTURED_OUTPUTS)), ("watermarking", May(Bool)),
-    ("stop_token_ids", May(List(STOP_TOKENS_MAX, &TokenId))),
+    ("min_tokens", May(Integer)), ("stop_token_ids", May(List(STOP_TOKENS_MAX, &TokenId))),
     ("include_stop_str_in_output", May(Bool)), ("skip_special_tokens", May(Bool)),
 ];
 
 const COMPLETION_OPTIONS: &[Field] = &[
     ("n", May(Integer)),
-    ("min_tokens", May(Integer)),
     ("allowed_token_ids", May(List(TOKEN_IDS_MAX, &TokenId))),
     ("bad_words", May(List(BAD_WORDS_MAX, &Text))),
     ("response_format", May(RESPONSE_FORMAT)),
@@ -191,7 +193,7 @@ const RESPONSE_OPTIONS: &[Field] = &[
         ("effort", May(EFFORT)), ("summary", May(SUMMARY)), ("generate_summary", May(SUMMARY)),
         ("context", Only("\"auto\"")), ("mode", Only("\"standard\"")), ("experimental", NEVER),
     ]]))),
-    ("top_logprobs", May(Integer)),
+    ("top_logprobs", May(Integer)), ("thinking_token_budget", May(Integer)),
     // An answer has none of these parts but the first.
     ("include", May(List(16, &Word(&[
         as_chat::responses::LOGPROBS,
@@ -202,7 +204,7 @@ const RESPONSE_OPTIONS: &[Field] = &[
     ("truncation", May(Word(&["auto", "disabled"]))),
     ("prompt", NEVER), ("context_management", Only("[]")),
     // vLLM's route would ignore these, though its others honour them.
-    ("min_tokens", Only("0")), ("allowed_token_ids", NEVER), ("bad_words", Only("[]")),
+    ("allowed_token_ids", NEVER), ("bad_words", Only("[]")),
     ("response_format", Only(r#"{"type": "text"}"#)),
 ];
 

@@ -15,6 +15,7 @@ const REPEATED_BYTES_MAX: usize = 16 << 10;
 #[rustfmt::skip]
 const REPEATED: &[Field] = &[
     ("top_logprobs", May(Schema)), ("max_tool_calls", May(Schema)), ("reasoning", May(Schema)),
+    ("prompt_cache_key", May(Schema)), ("safety_identifier", May(Schema)),
     ("user", May(Schema)), ("metadata", May(Schema)), ("text", May(Schema)), ("instructions", May(Schema)),
 ];
 
