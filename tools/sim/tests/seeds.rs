@@ -51,10 +51,11 @@ fn seeds_that_once_failed_beside_the_tables_disks_pass() {
     let of_lookups = [10_088_000_848, 3_000_088_069_475, 3_000_088_072_239, 4_088_087_201];
     let of_first_leases = [4_000_088_044_504, 6_088_062_253, 706_088_060_550];
     let of_waits = [3_000_088_035_879, 3_000_088_038_646, 4_000_088_038_929, 13_088_054_325];
-    let of_small_disks = [4_000_088_041_682, 4_000_088_050_106, 4_000_088_069_732];
+    let of_full_disks =
+        [4_000_088_041_682, 4_000_088_050_106, 4_000_088_069_732, 4_000_088_091_954];
     let of_the_judge = [3_000_088_002_205, 6_088_000_698, 12_088_064_313, 4_000_088_069_701];
     for seed in
-        [&of_lookups[..], &of_first_leases, &of_waits, &of_small_disks, &of_the_judge].concat()
+        [&of_lookups[..], &of_first_leases, &of_waits, &of_full_disks, &of_the_judge].concat()
     {
         let sweep = sweep(seed..seed + 1, 1, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);

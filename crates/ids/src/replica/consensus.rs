@@ -184,12 +184,15 @@ impl Consensus {
     pub fn note_new_life(&mut self, ordinal: usize) {
         let (id, raft) = (raft_id(ordinal), &mut self.node.raft);
         let (next, is_own) = (raft.raft_log.last_index() + 1, id == raft.id);
+        // A campaign goes on unless it has that vote. Or else one that keeps restarting would end them all.
+        let has_its_vote =
+            raft.state != StateRole::Follower && raft.prs().votes().contains_key(&id);
         if raft.state == StateRole::Leader && !is_own {
             let progress = raft.mut_prs().get_mut(id).expect("every ordinal is a voter");
             progress.become_probe();
             (progress.matched, progress.next_idx) = (0, next);
             raft.lead_transferee.take_if(|it| *it == id);
-        } else if raft.state != StateRole::Follower || raft.leader_id == id || is_own {
+        } else if has_its_vote || raft.leader_id == id || is_own {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
         let is_current = |it: &Message| !is_own && it.to != id;
