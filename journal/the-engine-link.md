@@ -54,13 +54,16 @@ The reports are late in three cases, which cost only a wrong price: a page that 
 - **It is not less code.** The worker's HTTP client, its thread, its timer for frames and its guesses went, about 780 lines. About 1,440 came, of which 600 are Python in the engine.
 - Fourteen more pieces of vLLM's code are relied on. One has a new name in 0.36, which also moves log-probabilities from each output to the step.
 - The simulator's engine first computed every prompt as one chunk. Two tests of late first tokens then had no long prompt, and failed their own precondition.
+- A worker now sees an engine's death before the API server does, and at once asked that for a new link. The call was never answered, so vLLM never exited, and would not have been restarted.
+  `test_a_request_and_its_retries_kill_no_more_than_two_decodes` hung on that. The route now gives up when the engine is dead.
 - A job used to fail by itself when its connection broke. Now all end with the link, so orphans are parked then, even if vLLM was only paused.
 
 ## Tests that changed
 
 | Test | Change |
 |---|---|
-| `poison.py` | No worker's request passes a middleware now. The same seed kills the engine, in the step that would first compute it |
+| `poison.py` | No worker's request passes a middleware now. The same seed kills the engine, in the step that would first compute it. Prefills load it too, since the class is part of the layout |
+| `test_gateway_health.py` | A worker now refuses a vLLM that lacks its secret. The sidecar that is cut off still presents another secret, but its file has the fleet's as the second |
 | `tools/check/sampler.py`, `tools/sim/src/vllm.rs`, the bench of `tests/shares.rs` | These stand-ins speak the link, and the last two compute in chunks |
 | Three tests of `frames.rs`, and one of `jobs.rs` | Gone with their code. `no_reply_overtakes_a_token` stays, and `a_token_costs_no_more_in_a_large_batch` now demands one frame for a step |
 | Two tests of `shell.rs`, of a lost vLLM and a restart | The same claims, on a link |

@@ -8,7 +8,7 @@ from pathlib import Path
 import httpx
 import pytest
 from clients import chat
-from fleet import HTTP, running, started, wait_until
+from fleet import HTTP, SECRET, running, started, wait_until
 from gateway import Fleet, Node, Stream, engine, fleet_of, plainly
 
 
@@ -16,7 +16,10 @@ from gateway import Fleet, Node, Stream, engine, fleet_of, plainly
 def fleet(logs: Path) -> Iterator[Fleet]:
     """The second decode's sidecar is cut off. Each test starts the workers that it wants."""
     engines = [engine("vllm-prefill", logs, "kv_producer"), engine("vllm-0", logs, "kv_consumer")]
-    engines += [engine("vllm-1", logs, "kv_consumer", secret="another secret, just as long")]
+    engines += [engine("vllm-1", logs, "kv_consumer", secret=None)]
+    # It presents the first, and must still accept its worker's.
+    (file := logs / "secret").write_text(f"salt {SECRET}\nanother secret, just as long\n{SECRET}\n")
+    engines[2].environment["BATON_SECRET_FILE"] = str(file)
     fleet = fleet_of(engines, 1, "--ttft-objective=60s")
     with running(*engines, fleet.table), started(fleet.workers[0], *fleet.gateways):
         yield fleet
