@@ -50,6 +50,13 @@ Baton copies on the model's own thread, so no wrong token was seen. The connecto
 
 A decode's vLLM used to render nothing, so that no body could stall its streams. Then `baton up` would lose every renderer with its prefills. Now an elastic decode's is the last that a gateway asks.
 
+## What else was run
+
+- The simulator's worlds with elastic roles, with this worker in the fake model's place. Of 500 with batch work, 42 failed, and about as many did with fixed roles. In the seven that were looked at, the engine took no time:
+  a chunk's length was zero over zero, and became one block. With that mended none of the 500 fails. The simulator's stand-in ignores `Lend`.
+- Six of `test_gateway_faults.py`, once, with elastic roles. Four passed, and one proved only P1, P3 and P4, as the machine was busy. The one that stops a decode for 40 s then waited for ever for its tokens,
+  since that worker had turned to prefill. So the tests that `fleet_of` builds have `--roles fixed`, as they had in effect.
+
 ## Not measured
 
 Goodput with and without elastic roles on vLLM. The simulator cannot yet benchmark this worker, and on CPU every prompt is longer than the 100 ms from which the gateway takes prompts to be queueing.

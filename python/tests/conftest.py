@@ -22,6 +22,7 @@ LONGEST_FILES = [
     "test_vllm_deaths",
     "test_strangers",
     "test_gateway_calls",
+    "test_gateway_roles",
     "test_sabotage",
     "test_answers",
     "test_gateway_full_pool",

@@ -41,10 +41,10 @@ def whole(fleet: Fleet) -> Iterator[Fleet]:
 
 
 def stages(fleet: Fleet) -> list[str]:
-    """Those of the workers that are up."""
+    """Each worker's, which is empty unless it is up."""
     links = HTTP.get(f"{fleet.gateways[0].url}/status").json()["peers"]
     stage_of = {it["name"]: it["stage"] for it in links if it["state"] == "up"}
-    return [stage_of[it.name] for it in fleet.workers if it.name in stage_of]
+    return [stage_of.get(it.name, "") for it in fleet.workers]
 
 
 def answer_to(fleet: Fleet, body: Json) -> Answer:
@@ -88,14 +88,16 @@ def test_the_only_worker_does_both_stages_and_lends_prompts_a_part_of_each_step(
 def test_a_decode_turns_to_prefill_while_prompts_queue_and_back_when_streams_need_it(
     whole: Fleet, judge: Judge
 ) -> None:
+    def turned_decode() -> Node | None:
+        return dict(zip(stages(whole)[1:], whole.workers[1:], strict=True)).get("prefill")
+
     def has_done(stage: str, metric: str, worker: Node) -> None:
         wait_until(lambda: stages(whole)[whole.workers.index(worker)] == stage, f"it was {stage}")
         before = worker.metric(metric)
         wait_until(lambda: worker.metric(metric) > before, f"it had work of {stage}")
 
     with load(*clients(whole, LONG_PROMPT, 3)) as prompts:
-        wait_until(lambda: stages(whole).count("prefill") == 2, "a decode had turned")
-        turned = whole.workers[stages(whole).index("prefill", 1)]
+        turned = wait_until(turned_decode, "a decode had turned")
         has_done("prefill", "baton_prompt_tokens_total", turned)
     with load(*clients(whole, STORY, STREAMS_MAX + 2)) as stories:
         has_done("decode", "baton_generation_tokens_total", turned)
@@ -120,6 +122,6 @@ def test_the_decodes_stand_in_for_the_lost_prefill_and_for_its_renderer(
 ) -> None:
     whole.engines[0].kill()
     whole.workers[0].kill()
-    wait_until(lambda: sorted(stages(whole)) == ["decode", "prefill"], "one had turned")
+    wait_until(lambda: sorted(stages(whole)) == ["", "decode", "prefill"], "one had turned")
     judge.expect(at_once(lambda it: answer_to(whole, it), [user(2), user(3), LONG_PROMPT]))
     assert HTTP.get(f"{whole.gateways[0].url}/health").is_success
