@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 from clients import chat, prose
 from exactly import hand_off, text
-from fleet import HTTP, Vllm, started, wait_until
-from gateway import Fleet, Judge, Stream, behind_gateways, engine, plainly
+from fleet import HTTP, PATIENCE_S, Vllm, started, wait_until
+from gateway import Fleet, Judge, Stream, Up, behind_gateways, engine, plainly
 from tiny_models import WINDOW_TOKENS, tiny_model
 from wrong_cuts import is_wrong_with, with_wrong_cuts
 
@@ -104,3 +104,12 @@ def test_a_conversation_through_the_gateway(model: Model) -> None:
     assert (streams[-1].usage["prompt_tokens_details"]["cached_tokens"] > 0) == model.caches
     assert model.decode.fetches("arrived") >= arrived + 3
     assert model.decode.metrics().sum("baton_prompts_recomputed_total") == 0
+
+
+def test_baton_up_ends_with_the_reason_for_a_refusal(logs: Path) -> None:
+    drafter = '{"method":"ngram","num_speculative_tokens":2,"prompt_lookup_max":3}'
+    flags = f"--max-model-len 1024 --kv-cache-memory-bytes 100M --speculative-config {drafter}"
+    with started(up := Up(logs / "refused", f"--model {tiny_model('dense')}", *flags.split())):
+        assert up.process.wait(PATIENCE_S) != 0
+    why = "BatonConnector cannot serve with speculative decoding on CPU"
+    assert re.search(rf"^error: [\w-]+: {why}", up.log(), re.MULTILINE)

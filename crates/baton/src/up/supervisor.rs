@@ -4,6 +4,7 @@ use std::fmt;
 use std::fs::File;
 use std::io::{self, Write};
 use std::process::{ExitStatus, Stdio};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -233,10 +234,16 @@ async fn last_words(mut stderr: ChildStderr) -> Option<String> {
     error.or(text.lines().last()).map(str::to_owned)
 }
 
+/// Why the connector has refused to start a vLLM, which then buries that in its tracebacks.
+pub(super) static REFUSAL: OnceLock<String> = OnceLock::new();
+
 async fn relay(name: String, stderr: ChildStderr) {
     let mut lines = BufReader::new(stderr).split(b'\n');
     while let Ok(Some(line)) = lines.next_segment().await {
         let line = String::from_utf8_lossy(&line);
+        if let Some((_, why)) = line.split_once("baton_kv.support.Unsupported: ") {
+            REFUSAL.get_or_init(|| why.to_owned());
+        }
         // A line of its log names the node already, and may be JSON. A panic's does not.
         if line.contains(&name) {
             write_line(line);

@@ -15,7 +15,7 @@ use serde_json::Value;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use super::supervisor::Roster;
+use super::supervisor::{REFUSAL, Roster};
 use crate::state_dir::Entry;
 
 const POLL: Duration = Duration::from_millis(250);
@@ -84,7 +84,8 @@ pub(super) async fn measure(roster: &Roster, workers: usize) -> Result<TtftObjec
     loop {
         let nodes = latest();
         if let Some((node, _)) = nodes.iter().zip(&first).find(|(now, then)| now.pid != then.pid) {
-            bail!("{}: vLLM did not start, or cannot be used: see the errors above", node.name);
+            let usual = "vLLM did not start, or cannot be used: see the errors above";
+            bail!("{}: {}", node.name, REFUSAL.get().map_or(usual, String::as_str));
         }
         let ready: Vec<_> =
             spawn_blocking(|| nodes.into_iter().filter_map(token_time).collect()).await?;
