@@ -163,7 +163,7 @@ def test_a_grammar_may_spell_out_its_own_reasoning(fleet: Fleet) -> None:
     grammar = {"grammar": 'root ::= "<think>hm</think>yes"'}
     body = QUESTION | HIDDEN | {"structured_outputs": grammar, "max_tokens": 40}
     message = choice(fleet.gateways[0].api, "chat/completions", body)["message"]
-    assert message == {"role": "assistant", "content": "yes"}
+    assert message == {"role": "assistant", "content": "yes", "reasoning": None}
 
 
 def test_a_parsed_answer_keeps_a_tag_that_its_grammar_spells(fleet: Fleet) -> None:
@@ -188,7 +188,7 @@ def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, s
     answer = choice(fleet.gateways[0].api, "chat/completions", body)
     assert answer["finish_reason"] != "length", answer
     it = answer["message"]
-    return it.get("reasoning", ""), it["content"] or "", len(it.get("tool_calls", []))
+    return it["reasoning"] or "", it["content"] or "", len(it.get("tool_calls", []))
 
 
 def test_an_answer_with_a_budget_for_thinking_may_quote_its_tag(fleet: Fleet) -> None:
