@@ -122,7 +122,7 @@ class Engine:
         config.scheduler_config.max_num_batched_tokens = chunk
         config.scheduler_config.max_num_scheduled_tokens = chunk
         config.scheduler_config.async_scheduling = is_async
-        config.num_hash_lookahead_tokens = lookahead
+        vars(config)["num_hash_lookahead_tokens"] = lookahead
         config.kv_transfer_config.kv_load_failure_policy = on_failure
         config.kv_transfer_config.kv_connector_extra_config = {"weights": "toy", "pages": 1000}
         groups = [_group(f"layer{i}", it, caches) for i, it in enumerate(layers)]
@@ -139,6 +139,7 @@ class Engine:
         with (
             mock.patch.dict(os.environ, BATON_SECRET=SECRET),
             mock.patch.object(VllmConfig, "num_prefill_lookahead_tokens", lookahead),
+            mock.patch.object(VllmConfig, "num_hash_lookahead_tokens", lookahead, create=True),
             mock.patch.multiple(
                 connector.hooks, on_calls=mock.Mock(), cache_no_grammars=mock.Mock()
             ),
