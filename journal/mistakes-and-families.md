@@ -26,7 +26,7 @@ Every error of the old parser now passes one place, `Body::give_up`, which asks 
 | has a second `</think>` | The first ends the reasoning. If that one was only quoted, the rest of the reasoning is content |
 | has a call that `tool_choice` or `parallel_tool_calls` forbids | It is content. vLLM drops a second call |
 | has a `regex`, `choice` or `grammar`, and `stop` ends it | It is cut short, as its client asked |
-| reasons with no tag, past its budget | It is served. The 53 lines that found this are gone |
+| reasons with no tag, past its budget | It is still an error. It was served for a while, as vLLM does, but a field must be honoured or refused. So is a forced call that is missing, where no grammar could force it |
 
 Content that ends by itself and breaks its `regex` or `choice` is still an error. Its grammar was enforced, so that is Baton's fault and not the model's.
 

@@ -217,10 +217,12 @@ def test_reasoning_ends_at_its_budget(fleet: Fleet, fields: Json) -> None:
     assert echo(fleet, text, fields | budget) == (" a" * 9, "{}", 0)
 
 
-def test_a_budget_for_thinking_cuts_no_text_that_began_with_no_tag(fleet: Fleet) -> None:
+def test_reasoning_that_began_with_no_tag_is_an_error_if_it_passes_its_budget(fleet: Fleet) -> None:
     thought = "Hm" + " a" * 30
+    assert echo(fleet, f"{thought}</think>A", {"thinking_token_budget": 32}) == (thought, "A", 0)
     assert echo(fleet, thought, {"thinking_token_budget": 9}) == ("", thought, 0)
-    assert echo(fleet, f"{thought}</think>A", {"thinking_token_budget": 9}) == (thought, "A", 0)
+    with pytest.raises(AssertionError, match="has passed its budget"):
+        echo(fleet, f"{thought}</think>A", {"thinking_token_budget": 9})
 
 
 def test_a_call_that_is_drafted_in_the_reasoning_begins_no_grammar(fleet: Fleet) -> None:

@@ -61,6 +61,8 @@ pub struct Parser {
     is_reasoning_secret: bool,
     /// Its first token opens a call, so the engine has begun its grammar there.
     opens_with_call: bool,
+    /// `tool_choice` demands one, and its format has no grammar that would force it.
+    owes_a_call: bool,
     phase: Phase,
     body: Option<Body>,
     /// Markup that content leaves out.
@@ -141,6 +143,7 @@ impl Parser {
         let lists =
             [reasoning.map(|it| it.format.wrappers), tools.as_ref().map(|it| it.format.wrappers)];
         Self {
+            owes_a_call: is_free && tools.as_ref().is_some_and(|it| it.choice != Choice::Auto),
             reasoning,
             has_grammar,
             is_reasoning_secret,
@@ -254,6 +257,9 @@ impl Parser {
         match (&self.constraint, end) {
             (_, End::Length) => Ok(()),
             (_, End::Stop) if is_unfinished => Err(Error::new("it ends in its reasoning")),
+            (_, End::Stop) if self.owes_a_call && !has_call => {
+                Err(Error::new("it has no call, though `tool_choice` demands one"))
+            }
             // If that grammar never began, the body has judged what came in its place.
             (None, _) | (Some((Constraint::Grammar, _)), _) => Ok(()),
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),

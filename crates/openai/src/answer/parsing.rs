@@ -17,7 +17,7 @@ use crate::Model;
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Choices, Envelope, Events, MessageWriter, Place};
 use crate::limits::Lease;
-use crate::vllm::{Mark, Marks, Plan};
+use crate::vllm::{Mark, Marks, Plan, Thinking};
 
 /// One write covers no more tokens, whether or not they make events. That takes under a millisecond.
 const TOKENS_PER_WRITE_MAX: usize = 1024;
@@ -45,6 +45,7 @@ pub(super) struct Parsing {
     /// Its events list its tokens, or its prompt's.
     has_table: bool,
     hides_reasoning: bool,
+    thinking: Option<Thinking>,
     /// That of a call's id, if its model's template demands one.
     id_length: Option<usize>,
     writer: Box<dyn MessageWriter>,
@@ -92,6 +93,7 @@ impl Parsing {
             marks: plan.marks,
             spans: plan.logprobs.map(|_| TokenSpans::default()),
             hides_reasoning: plan.hides_reasoning,
+            thinking: plan.thinking,
             writer,
             calls: 0,
             awaits_arguments: false,
@@ -197,6 +199,9 @@ impl Parsing {
             };
             self.events = 0;
             self.tokens_read += 1;
+            if let Some(thinking) = &mut self.thinking {
+                thinking.count(token, &*output.model.vocabulary, &self.marks);
+            }
             self.parse(&[token], None, choices, output)?;
         }
         Ok(taken)
@@ -244,6 +249,7 @@ impl Parsing {
             parsed = self.parser.finish(end, &mut pieces);
         }
         if pieces.iter().any(|it| matches!(it, Piece::Reasoning(_))) {
+            self.thinking.iter().filter(|_| end.is_none()).try_for_each(Thinking::check)?;
             self.reasoning_tokens = self.tokens_read;
         }
         let mut events = self.events(choices, output);

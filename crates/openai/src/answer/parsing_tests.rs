@@ -91,7 +91,7 @@ impl Case {
             logprobs: self.top_logprobs.map(logprobs),
             marks: Marks { special_tokens, reasoning_end: Some(TokenId(0)) },
             hides_reasoning: self.hides_reasoning,
-            thinking_budget: None,
+            thinking: None,
         }
     }
 

@@ -12,6 +12,7 @@ use super::allowed::RESPONSES;
 use super::marks::text_of;
 use super::rendered::{Rendered, SamplingParams};
 use super::shown::FullerVocabulary;
+use super::thinking::Thinking;
 use super::{Draft, Plan, Vllm, plan, samples, settings};
 use crate::Model;
 use crate::detokenizer::{Spelling, unfinished_character};
@@ -55,7 +56,8 @@ impl Vllm {
             is_tagged: params.structured_outputs.as_ref().map(|it| it.structural_tag.is_some()),
         };
         let mut plan = self.parsers.plan(&**self, mem::take(&mut draft.demands), prompt)?;
-        plan.thinking_budget = params.thinking_token_budget;
+        let budget = plan.setup.reasoning.zip(params.thinking_token_budget);
+        plan.thinking = budget.and_then(|(reasoning, budget)| Thinking::new(reasoning, budget));
         first.hand_over_reasoning(&plan, params);
         refuse([
             ("messages", first.features.is_some()),

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use super::demands::{Calls, Demands, Function, Grammar};
 use super::marks::{Marks, text_of};
 use super::samples::Samples;
+use super::thinking::Thinking;
 use crate::dialect::{WantedLogprobs, escape};
 
 /// A prompt's last tag, and the whitespace after it, are within so many tokens.
@@ -63,8 +64,8 @@ pub(crate) struct Plan {
     pub(crate) setup: Setup,
     pub(crate) marks: Marks,
     pub(crate) hides_reasoning: bool,
-    /// The tokens that its reasoning may have.
-    pub(crate) thinking_budget: Option<u64>,
+    /// `None` if its reasoning has no budget.
+    pub(crate) thinking: Option<Thinking>,
     /// For each prompt.
     pub(crate) choices: u8,
     pub(crate) logprobs: Option<WantedLogprobs>,
@@ -187,7 +188,7 @@ impl Parsers {
             is_reasoning_secret,
             constraint,
         };
-        Ok(Plan { setup, marks, hides_reasoning, thinking_budget: None, choices, logprobs })
+        Ok(Plan { setup, marks, hides_reasoning, thinking: None, choices, logprobs })
     }
 
     fn reasoning(
@@ -298,7 +299,7 @@ impl Plan {
         let call_starts = Vec::from_iter(may_call.flat_map(|it| it.format.first_tags()));
         Some(json!({"chat_template_kwargs": {"baton_reasoning": {
             "end": end, "call_starts": call_starts, "call_end": call_end, "needs_answer": has_grammar,
-            "is_free": is_free, "budget": self.thinking_budget,
+            "is_free": is_free, "budget": self.thinking.as_ref().map(|it| it.budget),
             "start": (begins_in == BeginsIn::Either).then_some(format.start),
         }}}))
     }
