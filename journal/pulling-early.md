@@ -45,3 +45,36 @@ Moves made something new possible: a stream could change workers with no fault, 
 
 `Backlog` moved to `baton-policy`, and hands out deadlines where it used to call the sender. A vLLM's worker reads its first sidecar's measurements every 100 ms while pages may be waiting.
 Pages that have left count until the next look. Deadlines go through the engine, so a new one can be a step late. A slow path to one decode is not refused, since prefill's worker does not know that decode's NIC.
+
+## What it gained
+
+SmolLM2 in fp32 (46 KB a token), one prefill and two decodes on a core each, on a busy machine, with the tests' build of 5b0dbfc2 and the fix below. Two gateways shared those workers and took turns.
+One was built to ignore `pulls_early` and `hands_off`. The slow link was `tc tbf` on the loopback of a private namespace. Each TTFT is the median of five, in seconds, with its range.
+
+| Link | Prompt tokens | Pulled after prefill | Pulled during it |
+|---|---|---|---|
+| loopback | 30 | 0.45 (0.42 to 0.46) | 0.44 (0.42 to 0.47) |
+| loopback | 300 | 1.46 (1.29 to 1.56) | 1.45 (1.37 to 1.55) |
+| loopback | 1,500 | 7.22 (6.24 to 7.34) | 6.67 (6.29 to 7.08) |
+| 200 Mbit/s | 30 | 0.55 (0.53 to 0.56) | 0.52 (0.51 to 0.53) |
+| 200 Mbit/s | 300 | 2.02 (1.91 to 2.07) | 1.57 (1.52 to 1.69) |
+| 200 Mbit/s | 1,500 | 8.38 (8.24 to 10.63) | 6.04 (5.88 to 7.03) |
+
+On loopback the difference is within the noise. On the slow link 1,500 tokens take 2.8 s to cross, and 2.3 s of that is now hidden. The sidecar measured 57 ms for a page, where the link's rate gives 59.
+
+A drain under a stream with a prompt of 1,500 tokens and an ITL of 0.10 s, three times each: the longest gap was 0.49, 0.60 and 0.70 s with a prefill, and 0.23, 0.24 and 0.26 s with a move.
+That prefill found the prompt in its cache. One that did not would have taken 7 s.
+
+Two small random models were each drained once, with no prefill, and set beside one vLLM that answered by itself. Gemma 3, with windows, in fp32, gave the same 600 tokens and log-probabilities.
+Qwen3-Next, with a recurrent state, in bf16, moved after 12 tokens. It agreed to within 0.03 until token 67, where two tokens were exactly tied. Neither run is in CI.
+
+Admission by links has run only against a stand-in for the sidecar, so what it gains in overload is not measured.
+
+## What went wrong
+
+**The first timing showed a loss of 5% on the slow link.** Every early pull was called off as its prompt ended, and all pages crossed again. vLLM adds its count of cached tokens to the last handle, so it looked like another.
+The test had shown it: 31 pages were sent for 30 that were staged. That was taken for a sample that proves a path, and the assertion was changed to one that a restart on loopback passes. It is back.
+
+A stream's last, partly filled block is handed off as it is. Its unused slots may hold an earlier request's bytes, which no model reads. A prefill clears such a block, and a decode does not.
+
+Decode's vLLM polls while a load is under way, so an idle one now uses CPU for as long as its prompt is computed.
