@@ -2,6 +2,25 @@
 
 **The problem.** Only 16,000 seeds had run since the table got a disk, and about one in a thousand failed.
 
+## What ran
+
+Fresh seeds from 88,000,000 on within each of 24 kinds, in blocks of 100, at idle priority on a busy machine. The disks' kind had three times its share, and two of the table's had twice. The goal of 300,000 is not met.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 79065967 | 35,900 | 12 |
+| Two builds with some of the fixes below | 30,900 | 14 |
+| cdd32cc1 | 15,200 | 2 |
+| d27fedfb | 6,400 | 1 |
+
+**Speed.** A core runs 21 of the plainest seeds a second, and 2 to 7 of the others. The profile is flat: `memmove` has 7%, the allocator about 12%, and no function of ours over 3.1%.
+Most of the named ones are the replicas', which write an entry every 50 ms of an idle world. Nothing cheap was found, and nothing was changed.
+
+## Seed 6,000,007,022
+
+It once said that a delivered token was not on a majority of the disks. Of eleven commits of that hour, it does so on 89b41244 alone. There, one entry appended token 14 and then cancelled the ID, which drops the log.
+The ledger looked at the table only after each entry, and so never saw the token. With the ledger of abea1df3, that build has the same 7,800 lines of events, and passes. No token was lost.
+
 ## What failed
 
 None lost a token, spliced an answer or served a cancelled ID. The one second text was the judge's mistake.
@@ -10,12 +29,16 @@ None lost a token, spliced an answer or served a cancelled ID. The one second te
 |---|---|---|---|
 | 10,088,000,848 | `cancelled`, 82 s after the cancel | A gateway with no lease cannot date a lookup, and took a lagging replica's for news | It only refuses |
 | 3,000,088,069,475 and two more | `unavailable` beside a healthy table | A replica that had been cut off for a minute still knew an old cancel | Its word counts only while the table answers nothing |
-| 4,000,088,044,504, 6,088,062,253 and two more | A request ended up to 270 ms after its cancel | Its gateway had no lease yet. It ignored cancels that were passed on, and its one lookup could leave before it had links | It refuses on such a cancel, and repeats the lookup until it has a lease |
+| 4,000,088,044,504, 6,088,062,253 and three more, of which two were not traced | A request ended up to 270 ms after its cancel | Its gateway had no lease yet. It ignored cancels that were passed on, and its one lookup could leave before it had links | It refuses on such a cancel, and repeats the lookup until it has a lease |
+| 4,088,087,201 | A request ended 470 ms after its cancel's 200 | Its open was slow, so it was no holder yet, and it had asked only once whether its ID was cancelled | It asks every 100 ms |
+| 4,000,088,091,954 and 4,000,088,105,996 | No leader until a full disk was mended | That replica kept restarting, and each new life ended every campaign. On slow disks none was quick enough | A campaign ends only if it has that replica's vote |
 | 3,000,088,035,879 and one more | A stream ended 35 s after its last token, for want of workers | Their minute counted from when that token was made, and the table had committed it much later | It counts from the commit |
 | 4,000,088,038,929 and two more | `busy` from an idle fleet | A request that became unlogged had spent its TTFT on the table, so prefill refused it as late | That wait counts only against its limit |
 | 13,088,054,325 | An error after 5.04 s | A first token that may be late has a second for its commit. One that had come in time got that too | It gets 150 ms |
 | 4,000,088,041,682 and two more | A replica filled its own disk | [A backlog](bugs/a-backlog-filled-a-small-disk.md) | |
 | 4,000,088,066,714 | A resume got `unavailable` after 4.8 s | The table had no room for its next token | Open. It is the known issue of a resume that finds no room |
+| 4,000,088,083,732 and 4,000,088,083,783 | A resume paused for 42 s. The cancel of an unlogged answer got `busy` | Disks of 256 KiB. The judge takes every answer to have its reservation, and every served ID a record | Open. Both pass on 79065967, whose rules leave less in reserve |
+| 500,088,102,263 | A cancel got 503, 0.38 s after a zone's loss | Four elections, with round trips of a third of their timeout | Open, and known |
 
 In four more, the simulator demanded what the contract does not:
 
@@ -27,3 +50,18 @@ In four more, the simulator demanded what the contract does not:
 | 4,000,088,069,701 | The operator trusted four replicas while one's disk hung. They rightly waited for it. The operator now waits too, as for one that is frozen |
 
 The judge has also become stricter: an answer must not go on where another reading of it has ended.
+
+## Correlated events on real processes
+
+Twelve events ran with an engine that samples, at 60 requests a second, with the tables in memory, on a build with most of those fixes. None lost an answer, or gave a second text, a second bill, a served cancel or a wrong token.
+Three ran at once on six cores of a busy machine, and nearly all of their seconds were void. Eleven then ran one or two at a time, with the load ending 15 s after the event:
+
+| Event | It was over after | The last refusal or 503 |
+|---|---|---|
+| Every replica is killed, or stopped, alone or with a gateway | 1.2 to 1.6 s | 1 s |
+| The same, and a decode 10 s later | 13.2 s | 1 s |
+| Every gateway, every worker, or every node is killed | 1.4 to 1.9 s | 1 to 2 s |
+| Every machine loses power for 10 s | 11.6 s | 12 s |
+| The network, or every process, stops for 10 s | 10.1 s | 10 to 12 s |
+
+These had 1 to 42 void seconds each, so only the pause of the network is a valid timing. A stop of every node with SIGTERM was not repeated.

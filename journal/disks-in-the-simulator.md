@@ -50,5 +50,7 @@ within twelve kinds, of which 400 were the table's from 10,077,010,200. Five fai
 |---|---|
 | 3,000,077,010,835 and 4,000,077,011,533 | [A lookup that left too late](bugs/opens-that-waited-for-a-slow-table.md). Both now pass |
 | 6,077,011,184 | [A half-open link](bugs/a-heartbeat-on-a-half-open-link.md). It now passes |
-| 4,000,077,012,727 | An answer of 9,000 tokens paused for room on disks of 256 KiB, as it should. The judge now allows that, and the seed has not been run again |
-| 4,000,077,014,039 | Such a pause too, of as long an answer on such disks. It has not been run again either |
+| 4,000,077,012,727 | An answer of 9,000 tokens paused for room on disks of 256 KiB, as it should. The judge now allows that, and it passes |
+| 4,000,077,014,039 | Such a pause too, of as long an answer on such disks. It passes too |
+
+[A later sweep](a-sweep-of-the-durable-table.md) ran 88,400 more.

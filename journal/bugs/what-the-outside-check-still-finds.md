@@ -14,4 +14,26 @@
 
 **The causes** were not traced, and none was repeated. Several judges had just been made stricter, so some may be theirs. No excuse was added.
 
-**They are open**, with no test of their own: `tools/check/run --seed 871203 scenarios`.
+**They had** no test of their own: `tools/check/run --seed 871203 scenarios`.
+
+## With the durable table
+
+All 68 scenarios ran again with that seed, and 30 with seed 440917, on `--profile quick` builds up to d27fedfb. Their tables were in memory. Six fleets shared six cores of a busy machine, so **most runs had over 5% of their seconds void**, and prove no timing.
+Of the breaks above, only the lossy leader's came back. No run had a wrong token, a second text or a served cancel. 58 and 25 kept every promise.
+
+| Promise | Scenario | Cause |
+|---|---|---|
+| I2 | Six runs, by 150 to 182 ms | Probably a starved gateway, which now [counts silence by ticks](a-flood-on-two-cores-refuses-bystanders.md). Open |
+| I2 | `replicas`, by 1.65 s | The gateway reached replicas that did not reach each other, and waited for an election. Open |
+| C1, C2, P2, T1 | `crowd`, twice, with a timely control | Not traced. Other work shared its cores. Open |
+| C4 | `lossy-leader` | The known issue of lossy links |
+| F3 | `full-pools` | Two short prompts met pools that retries still filled, as is known of long ones |
+| A8 | `calm`, each time | Not traced. The recorder was late in most seconds, and would read several tokens at once |
+| C1, D3 | `replicas`, `calm`, `sampled-rolling` | The recorder stalled for 0.6 to 4 s |
+| C4, F6 | `sampled-rolling` | A restarted gateway took over 1.5 s to open its port |
+| B4 | `weights` | 111% where 110% is allowed, in a void run. A second was within that |
+
+Three were the judge's. It counted time with no table towards an ID's minute, so `long-reused-ids` now also waits 30 s longer to reuse its IDs. It allowed no ending to a resume whose cancel's minute was over.
+And it blamed a stream's break on the gateway that had started since the kill.
+
+`--lies` and a second fresh seed have not been run to their end.
