@@ -221,6 +221,7 @@
 - [A grammar with its own reasoning](a-grammar-with-its-own-reasoning.md)
 - [Gemma calls that were whole](gemma-calls-that-were-whole.md)
 - [A version that was not raised](a-version-that-was-not-raised.md)
+- [A step of no streams](a-step-of-no-streams.md)
 - [A timeout that others used up](a-timeout-that-others-used-up.md)
 - [A value with no quotes](a-value-with-no-quotes.md)
 - [A call that nobody would get](a-call-that-nobody-would-get.md)

@@ -423,3 +423,17 @@ fn a_hang_is_noticed_though_every_prompt_is_cancelled_first() {
     };
     assert_eq!((0..20).filter(is_taken).count(), 3);
 }
+
+#[test]
+fn tokens_of_a_stream_that_is_about_to_be_paused_time_no_step() {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
+    begin(&mut worker, 1);
+    assert!(is_admitted(&mut worker, stream(2, 1, 2, 3)));
+    assert_eq!(paused_for(&mut worker, 2), [1]);
+    for at in [10, 20] {
+        worker.handle(ms(at), Job(1), Event::Tokens(vec![TokenId(7)], None));
+    }
+    let Reply::Load(load) = worker.load() else { unreachable!() };
+    assert_eq!(load.stream_time, ms(10));
+}
