@@ -38,6 +38,6 @@ The log's room, snapshots and expiry then cover them with no new code. A prompt'
   A wrong guess: that a parser can always take a special token as its text. gpt-oss's tells messages apart by the tokens themselves, so there they stay markup.
 - **A list of prompts** is `n` with another prompt in each choice. Resumes, cancels and limits needed nothing new. The counts and the bill are sums over the prompts.
 - **With no `max_tokens`** the limit is the one that vLLM renders. The fear was what that would reserve. But a decode reserves a stream's likely length, the ID table at most 4,096 tokens, and vLLM does not start unless one whole context fits in its pool.
-- **A limit that the prompt leaves no room for** is lowered, as in vLLM. [It was refused](three-dialects-one-chat.md), as OpenAI does. A client that sends the context's length as its limit works on vLLM, and got a 400 for every request here.
+- **A limit that the prompt leaves no room for** [is still refused](three-dialects-one-chat.md), as OpenAI does. It was lowered for a while, as in vLLM, until an independent check pointed to the promise of a 400. A client that sends the context's length as its limit works on vLLM, and gets a 400 for every request here.
   The cost: an agent that waits for that 400 before it shortens its history first gets answers that end with `length`, as it would from vLLM.
 - **Null fields** are mostly left out, since they would add to every event. `reasoning`, `logprobs` and `stop_reason` are in every whole answer of a real model, because OpenAI's Python SDK raises an error for an unknown field that is absent.

@@ -107,6 +107,8 @@ SERVED = [
         {"prompt_logprobs": 2},
     ),
     *either_way([CHAT], {"echo": True}),
+    # It is over what the prompt leaves of the context. vLLM lowers it, and A6 promises a 400.
+    *(Case(it, only(END) | {"max_tokens": 1024}, "status") for it in (CHAT, COMPLETIONS)),
     # vLLM refuses these, and a gateway has no need to.
     *(Case(it, {"thinking_token_budget": 9}, "status") for it in (CHAT, RESPONSES)),
     Case(CHAT, {"n": 2}, "status"),
@@ -123,8 +125,6 @@ SERVED = [
         {"stop_token_ids": [10**6], "min_tokens": 1},
         {"max_tokens": 0},
         {"max_tokens": 2000},
-        # It is over what the prompt leaves of the context.
-        only(END) | {"max_tokens": 1024},
     ),
     *either_way(
         [CHAT],

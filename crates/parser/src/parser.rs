@@ -61,7 +61,7 @@ pub struct Parser {
     is_reasoning_secret: bool,
     /// Its first token opens a call, so the engine has begun its grammar there.
     opens_with_call: bool,
-    /// `tool_choice` demands one, and its format has no grammar that would force it.
+    /// `tool_choice` demands one. No grammar may have forced it.
     owes_a_call: bool,
     phase: Phase,
     body: Option<Body>,
@@ -143,7 +143,7 @@ impl Parser {
         let lists =
             [reasoning.map(|it| it.format.wrappers), tools.as_ref().map(|it| it.format.wrappers)];
         Self {
-            owes_a_call: is_free && tools.as_ref().is_some_and(|it| it.choice != Choice::Auto),
+            owes_a_call: tools.as_ref().is_some_and(|it| it.choice != Choice::Auto),
             reasoning,
             has_grammar,
             is_reasoning_secret,

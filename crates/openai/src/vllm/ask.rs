@@ -155,11 +155,15 @@ impl Common<'_> {
         Ok((ask, prompt.with_time(rendered.rendered_at)))
     }
 
-    /// As in vLLM, a limit gives way to `room` unless it is over the whole context. In a message, that one does too.
+    /// A limit gives way to the operator's. Only Anthropic's API has it give way to the context too.
     fn within_limit(&self, prompt_tokens: usize, room: u64) -> Result<Ask, Error> {
         let Draft { route, max_tokens, context_tokens, .. } = *self.draft;
+        let is_capped = |context| prompt_tokens as u64 + room < context;
+        let is_too_long = |limit, context| limit > context || (limit > room && !is_capped(context));
         let (context, limit) = match max_tokens.zip(context_tokens) {
-            Some((limit, context)) if limit > context as u64 && route.path != MESSAGES => {
+            Some((limit, context))
+                if is_too_long(limit, context as u64) && route.path != MESSAGES =>
+            {
                 (context, Some(Count(limit)))
             }
             _ => ((prompt_tokens + room as usize).min(CONTEXT_TOKENS_MAX), None),

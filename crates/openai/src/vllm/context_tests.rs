@@ -49,7 +49,8 @@ async fn a_limit_is_held_against_the_context_that_vllm_has_now() {
     for (tokens, limit, served) in [
         (50, Some(70), None),
         (200, Some(150), Some(150)),
-        (200, Some(200), Some(199)),
+        (200, Some(199), Some(199)),
+        (200, Some(200), None),
         (200, Some(201), None),
         (9000, None, Some(8999)),
     ] {

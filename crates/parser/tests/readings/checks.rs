@@ -314,7 +314,7 @@ fn a_call_that_its_grammar_never_held_is_of_an_offered_tool() {
     let text = format!("a{}", hermes("{}").replace("\"w\"", "\"zz\""));
     assert_eq!(read(awaiting_a_grammar(Choice::Auto, true), &text), "(a)!");
     let as_content = text.replacen('a', "(a)", 1);
-    assert_eq!(read(awaiting_a_grammar(Choice::Required, true), &text), as_content);
+    assert_eq!(read(awaiting_a_grammar(Choice::Required, true), &text), as_content + "!");
     let free = Setup { has_grammar: false, ..awaiting_a_grammar(Choice::Auto, true) };
     assert_eq!(read(free, &text), "(a)[zz {}]");
 }

@@ -407,8 +407,8 @@ fn a_call_that_the_request_forbids_is_content() {
     let list = r#"[{"name": "w", "parameters": {"x": 1}}, {"parameters": {}, "name": "w"}]"#;
     let own = CallFormat::named("hermes").unwrap();
     for (format, choice, allows_parallel_calls, text, shown) in [
-        (own, Choice::Required, true, "Hi", "Hi"),
-        (own, named("v"), true, &call, &call),
+        (own, Choice::Required, true, "Hi", "Hi!"),
+        (own, named("v"), true, &call, &format!("{call}!")),
         (own, named("w"), true, &call, "[w {}]"),
         (own, Choice::Auto, false, &call.repeat(2), &format!("[w {{}}]{call}")),
         (&CallFormat::JSON_LIST, Choice::Required, true, list, r#"[w {"x": 1}][w {}]"#),
@@ -417,21 +417,6 @@ fn a_call_that_the_request_forbids_is_content() {
         let tools =
             Tools { format, choice, allows_parallel_calls, ..tools("hermes", json!({}), false) };
         assert_eq!(read(Setup { tools: Some(tools), ..Setup::default() }, text), shown);
-    }
-}
-
-#[test]
-fn a_forced_call_that_no_grammar_held_must_have_been_made() {
-    let call = hermes("{}");
-    for (choice, text, is_error) in [
-        (Choice::Required, "Hi", true),
-        (Choice::Named("v".into()), &call, true),
-        (Choice::Named("w".into()), &call, false),
-        (Choice::Auto, "Hi", false),
-    ] {
-        let tools = Some(Tools { choice, ..tools("hermes", json!({}), false) });
-        let shown = read(Setup { tools, is_free: true, ..Setup::default() }, text);
-        assert_eq!(shown.ends_with('!'), is_error, "{shown}");
     }
 }
 
@@ -672,5 +657,18 @@ fn each_message_of_harmony_is_what_its_header_says() {
         }
         let result = parser.finish(end, pieces);
         assert_eq!(show(pieces, &result), shown);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// vLLM has no grammar for it, so the request is neither held to its `tool_choice` nor refused.
+    #[test]
+    #[should_panic(expected = "it failed")]
+    fn a_call_is_forced_in_a_format_that_has_no_grammar() {
+        let tools = Some(Tools { choice: Choice::Required, ..tools("gemma4", json!({}), false) });
+        let shown = read(Setup { tools, is_free: true, ..Setup::default() }, "Hi");
+        assert!(!shown.ends_with('!'), "it failed");
     }
 }
