@@ -25,7 +25,7 @@ class Unsupported(ValueError):
 def check_support(config: VllmConfig, cache: KVCacheConfig) -> None:
     """A block must depend on nothing but the prompt up to its end."""
     model, parallel = config.model_config, config.parallel_config
-    specs = [it for group in cache.kv_cache_groups for it in _layers(group)]
+    specs = [it for group in cache.kv_cache_groups for it in layer_specs(group)]
     attention = [it for it in specs if isinstance(it, AttentionSpec)]
     managers = {manager_name(it) for it in cache.kv_cache_groups}
     layers = config.compilation_config.static_forward_context.values()
@@ -93,11 +93,11 @@ def manager_name(group: Any) -> str:
         return str(group.manager_cls.__name__)
     from vllm.v1.kv_cache_spec_registry import KVCacheSpecRegistry
 
-    manager = KVCacheSpecRegistry.get_manager_class(spec := _layers(group)[0], group.role)
+    manager = KVCacheSpecRegistry.get_manager_class(spec := layer_specs(group)[0], group.role)
     return manager.__name__ if manager else f"the manager of {type(spec).__name__}"
 
 
-def _layers(group: Any) -> list[KVCacheSpec]:
+def layer_specs(group: Any) -> list[KVCacheSpec]:
     """Until 0.34, a group has one spec, which holds those of its layers if they differ."""
     holder = getattr(group, "kv_cache_spec", group)
     return list(holder.kv_cache_specs.values()) if hasattr(holder, "kv_cache_specs") else [holder]

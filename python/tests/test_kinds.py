@@ -106,6 +106,17 @@ def test_a_conversation_through_the_gateway(model: Model) -> None:
     assert model.decode.metrics().sum("baton_prompts_recomputed_total") == 0
 
 
+def test_a_prompt_of_one_token_ends_no_engine(model: Model) -> None:
+    body = {"model": "model", "prompt": [1000], "max_tokens": 4}
+    url, headers = f"{model.fleet.gateways[0].api}/v1/completions", {"Authorization": "Bearer a"}
+    response = HTTP.post(url, json=body, headers=headers)
+    if model.name == "gated-delta":
+        assert response.status_code == 400 and "at least two tokens" in response.text
+    else:
+        assert response.status_code == 200
+    assert all(HTTP.get(f"{it.url}/health").is_success for it in model.fleet.engines)
+
+
 def test_baton_up_ends_with_the_reason_for_a_refusal(logs: Path) -> None:
     drafter = '{"method":"ngram","num_speculative_tokens":2,"prompt_lookup_max":3}'
     flags = f"--max-model-len 1024 --kv-cache-memory-bytes 100M --speculative-config {drafter}"
