@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import grounds
 from grounds import Ground
-from table import MEMORY, TABLE_WAIT
+from table import MEMORY, MOMENT, TABLE_WAIT
 
 if TYPE_CHECKING:
     from judge import Judge
@@ -41,7 +41,10 @@ class Excuses:
         Or does it resume one that a cancel dropped over a minute ago?"""
         earlier = [o for o in self.judge.by_id[c.key] if o is not c and o.status == 200 and o.head <= c.over]
         is_taken = any(own.body == c.body != other.body and own.over + MEMORY < other.head for own in earlier for other in earlier)
-        is_dropped = c.after and any(k.sent + MEMORY <= c.over for k in self.judge.cancels_by_id[c.key])
+        heads = [o.head for o in earlier if c.after and o.body == c.body and any(event[3] == c.after for event in o.texts)]
+        hits_until = {200: lambda k: k.end + MOMENT, 503: lambda k: k.sent + MEMORY, 0: lambda k: k.sent + MEMORY}
+        is_dropped = bool(heads) and any(k.status in hits_until and max(heads) <= hits_until[k.status](k) and k.sent + MEMORY <= c.over
+                                         for k in self.judge.cancels_by_id[c.key])
         return is_taken or is_dropped or any(grounds.UNLOGGED and o.is_unlogged or grounds.DISCARDED and self.table.was_discarded(o.sent, c.over) for o in earlier)
 
     def may_run_on(self, c: SimpleNamespace, limit: float) -> bool:

@@ -664,8 +664,9 @@ async def long_reused_ids(w: World, f: Fleet, nemesis: Nemesis) -> None:
     async def use_twice(request: Request, lost: Node) -> None:
         await w.cancel(request, lost)
         await w.cancel(request, asked)
-        await asyncio.sleep(58 + standstill)
-        await w.send(request, holder, quit_at=5)
+        for seconds in (58, standstill):
+            await asyncio.sleep(seconds)
+            await w.send(request, holder, quit_at=5)
         await asyncio.sleep(reused_at - w.history.now())
         await w.send(w.request(request.tenant, request.id, stream=True, tokens=500), holder)
 

@@ -132,8 +132,19 @@ impl<'a> Excuses<'a> {
         let read_at = earlier.map(|it| it.last_token).filter(|&at| at <= connection.sent);
         // The gateway has ended an answer a moment before its client has.
         let idle_since = read_at.max().unwrap_or(first.sent).saturating_sub(CANCEL_LIMIT);
-        let is_dropped = connection.resumed_at > 0
-            && may_be_freed(&[rivals, &[record]].concat(), record.due..connection.ended);
+        let resumed = record.connections.iter().filter(|it| it.position() == connection.resumed_at);
+        let begun_at =
+            resumed.filter_map(|it| it.first_token).filter(|&at| at <= connection.sent).max();
+        let has_dropped_it = |cancel: Cancel| {
+            let hits_until = match cancel.status {
+                Some(200) => cancel.answered + CANCEL_LIMIT,
+                Some(503) | None => cancel.sent + MEMORY,
+                Some(_) => return false,
+            };
+            begun_at.is_some_and(|at| at <= hits_until) && cancel.sent + MEMORY <= connection.ended
+        };
+        let is_dropped =
+            rivals.iter().chain([&record]).filter_map(|it| it.cancel).any(has_dropped_it);
         let mut rivals = rivals.iter().flat_map(|it| &it.connections);
         let may_be_taken = rivals.any(|it| {
             it.sent <= connection.ended

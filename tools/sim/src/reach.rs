@@ -53,22 +53,23 @@ impl<'a> Reach<'a> {
         let silences = group.lost_majorities(false).into_iter().chain(group.failovers());
         let silences = Spans::from_iter(silences.map(|it| group.prolonged(it)));
         let hindrances = |gateway| {
-            let is_parted = |replica, time: Range<Duration>| {
-                let mut faults = history.faults.iter();
-                faults.any(|it| it.parts(replica, gateway) && it.is_felt(&time, Duration::ZERO))
+            let while_linked = |replica, time: &Range<Duration>| {
+                let cuts = history.faults.iter().filter(|it| it.parts(replica, gateway));
+                Spans::from_iter(cuts.map(|it| it.during.clone())).gaps(time)
             };
-            let takes_its_last_replica = |fault: &Fault| {
-                let is_lost =
-                    |&it: &_| fault.victim() == Some(it) || is_parted(it, fault.during.clone());
-                fault.victim().is_some_and(|it| group.replicas.contains(&it))
-                    && group.replicas.iter().all(is_lost)
-            };
+            // The times at which one replica is away, and the gateway is cut off from all the others.
+            let alone = history.faults.iter().flat_map(|fault| {
+                let lost = fault.victim().filter(|it| group.replicas.contains(it))?;
+                let others = group.replicas.iter().filter(|&&it| it != lost);
+                let linked = others.flat_map(|&it| while_linked(it, &fault.felt()));
+                Some(Spans::from_iter(linked).gaps(&fault.felt()))
+            });
             let hinders = |fault: &&Fault| {
                 fault.victim() == Some(gateway) && !fault.ends_its_victim_cleanly()
-                    || takes_its_last_replica(fault)
                     || group.past.leaders_in(fault.felt()).any(|it| fault.parts(it, gateway))
             };
-            silences.iter().chain(history.faults.iter().filter(hinders).map(Fault::felt)).collect()
+            let own = history.faults.iter().filter(hinders).map(Fault::felt);
+            silences.iter().chain(own).chain(alone.flatten()).collect()
         };
         let hindrances = (0..setup.gateways).map(ProcessId).map(hindrances).collect();
         Self { history, lease: setup.table.lease, silences, hindrances, slowdowns }

@@ -87,8 +87,12 @@ fn append_at(
     planted: Planted,
     place: Place,
     run: Run,
-    append: Append,
+    mut append: Append,
 ) -> Result<(), Rejection> {
+    if let Some(beginning) = append.extras.as_mut().and_then(|it| it.beginning.as_mut()) {
+        // A replica that knows only the first rules does not read that field.
+        beginning.scores.take_if(|_| !head.settings.has_scores());
+    }
     let answer = won(records.at_mut(place), planted, run, &append).ok_or(Rejection::Lost)?;
     let (now, needed, mut room) = (head.now, answer.bytes_after(&append), answer.room);
     if needed <= room && append.extras.is_none() {

@@ -16,6 +16,9 @@ pub(crate) const RULES: u32 = 2;
 /// From these rules on, no tenant can take the last of the [room](super::room), and the disks limit the oldest log.
 const RULES_WITH_RESERVES: u32 = 2;
 
+/// From these on, an answer may begin with its prompt's scores.
+const RULES_WITH_SCORES: u32 = 2;
+
 /// The earliest that a disk can hold.
 pub(crate) const FIRST_RULES: u32 = 1;
 
@@ -96,6 +99,10 @@ impl Settings {
             disk_room_bytes: disk_room_bytes.filter(|_| self.has_reserves()),
             ..self
         }
+    }
+
+    pub(super) fn has_scores(&self) -> bool {
+        self.rules >= RULES_WITH_SCORES
     }
 
     pub(super) fn has_reserves(&self) -> bool {

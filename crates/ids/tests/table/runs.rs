@@ -174,6 +174,21 @@ fn a_prompts_scores_are_committed_and_read_with_its_first_token() {
 }
 
 #[test]
+fn under_the_first_rules_an_append_has_the_effect_that_it_would_with_no_word_of_scores() {
+    let [with, without] = [Some(2), None].map(|scores| {
+        let mut fleet = Fleet::sharded(1, Settings { rules: 1, ..Settings::with_lease(LEASE) });
+        assert_eq!(fleet.open(0, id("a"), BODY), Ok(0));
+        let run = fleet.client(0).begin_run(id("a").key, 0, 0).unwrap();
+        let logprobs = [Logprob { token: TokenId(7), value: -1.0 }; 2];
+        fleet.client(0).set_beginning(run, Beginning { scores, ..beginning(1) });
+        fleet.client(0).append(run, &[TokenId(7)], &logprobs, None, 0);
+        fleet.pass(ms(10));
+        format!("{:?}", fleet.table())
+    });
+    assert_eq!(with, without);
+}
+
+#[test]
 fn a_run_that_finds_no_room_hears_so_and_a_later_one_has_it() {
     let settings = Settings { room_bytes: 16 << 10, ..Settings::with_lease(LEASE) };
     let (mut fleet, [old, young]) = (Fleet::sharded(1, settings), ["a", "b"].map(id));

@@ -102,7 +102,10 @@ impl World {
         let waits_since = led_until.chain(past.trusted_at.last().copied()).max()?;
         let replicas = self.setup.replicas_of(shard);
         let left = Vec::from_iter(replicas.filter(|it| self.processes[it.0].place == Place::Held));
-        let hangs = |it: &Fault| matches!(it.harm, Harm::HangDisk(_)) && it.during.contains(&now);
+        let hangs = |it: &Fault| {
+            matches!(it.harm, Harm::HangDisk(its) if left.contains(&its))
+                && it.during.contains(&now)
+        };
         if left.len() == self.setup.table.replicas
             || self.history.faults.iter().any(hangs)
             || now.saturating_sub(waits_since) < TRUST_AFTER
