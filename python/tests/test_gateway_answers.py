@@ -153,8 +153,8 @@ def test_the_other_routes(up: Up, plain: Vllm) -> None:
     [
         {"kv_transfer_params": {"do_remote_decode": True}},
         {"n": 129},
-        {"min_tokens": 5, "stop": ["e"]},
-        {"prompt_logprobs": 0},
+        {"logprob_token_ids": [1]},
+        {"prompt_logprobs": 1000},
         {"temperature": -1},
         {"max_tokens": 1024},
         {"structured_outputs": {"json": {"type": "nonsense"}}},
