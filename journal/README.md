@@ -214,6 +214,9 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Checking long conversations from outside](checking-long-conversations.md)
 - [Checking zones, models, batch work and bills from outside](checking-zones-models-and-bills.md)
 - [The last check of round 5](the-last-check-of-round-5.md)
+- [A burst may wait](a-burst-may-wait.md)
+- [Elastic roles with vLLM](elastic-roles-with-vllm.md)
+- [Data-parallel ranks, MLA and drafters](ranks-and-drafters.md)
 
 ## Bugs
 

@@ -475,3 +475,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An answer with no `max_tokens` stopped at 4,096 tokens](no-max-tokens-stopped-at-4096.md)
 - [An early pull began again when its prompt was done](an-early-pull-that-began-again.md)
 - [A prompt of one token ended two engines](a-prompt-of-one-token-ended-two-engines.md)
+- [A kept `stop` ended a gateway](a-kept-stop-ended-a-gateway.md)
+- [An early property took a later one's name](an-early-property-took-a-later-ones-name.md)

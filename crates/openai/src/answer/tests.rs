@@ -1,6 +1,6 @@
 //! Answers from a tokenizer whose tokens are cut anywhere in text that is hard to write.
 
-use baton_gateway::{EventId, Tail};
+use baton_gateway::{EventId, StopMatcher, Tail};
 use baton_protocol::{
     BodyDigest, Finish, Message, RequestKey, RequestName, TextEncoder, Tokenizer, Vocabulary,
 };
@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::*;
 use crate::DIALECTS;
-use crate::detokenizer::unfinished_character;
+use crate::detokenizer::{Detokenizer, unfinished_character};
 use crate::dialect::Usage;
 
 const MODEL: &str = "a \"quoted\" model";
@@ -298,6 +298,20 @@ fn a_resume_among_byte_tokens_gives_exactly_the_rest() {
             }
         }
     }
+}
+
+/// The parser is given each token as it comes, and is then told of the end with no token.
+#[test]
+fn a_kept_stop_is_written_once_though_the_end_comes_apart_from_it() {
+    let pieces = Arc::new(Pieces(vec![b"a".into(), b"b.".into(), b"!c".into()]));
+    let mut detokenizer = Detokenizer::new(Some(StopMatcher::new(pieces.clone(), &[".!".into()])));
+    detokenizer.spelling.keeps_stop = true;
+    let mut text = String::new();
+    for tokens in [&[TokenId(0)][..], &[TokenId(1)], &[TokenId(2)], &[]] {
+        let emit = |_: &[TokenId], more: Option<&str>| text += more.unwrap_or_default();
+        detokenizer.decode(&*pieces, tokens, tokens.is_empty(), 100, emit);
+    }
+    assert_eq!(text, "ab.!");
 }
 
 /// The closing events of an answer of so many words, whose deadline passes after their first piece.
