@@ -65,3 +65,16 @@ One run of each lane, side by side on 16, 12 and 4 cores. The machine's host sto
 **So the goal of 20 minutes is missed, and a whole run takes about 30.** Both long lanes wait more than they compute, and up to two thirds of the machine was idle. The simulator's tests need no quiet cores, so they could run during the wheels' builds. The vLLM lane needs more files at once than four cores for each allow.
 
 The outside check's tables are now in memory there. With them on the shared disk, 3 of 849 cancels got 503, and its control, which times no disk, explained only one. That run also shared its cores with a build, so the disk is only the likely cause.
+
+## Lanes that share the vLLM files
+
+With more kinds of model, the vLLM files take about 120 minutes of one worker, or 30 on their own lane's four. The other lanes' cores were idle for the last third of that.
+So each lane now ends by running the same command, and a file belongs to whichever first makes a link with its name in one folder. Every file still has four cores.
+
+| Option | Why not |
+|---|---|
+| A fixed list of files for each lane | It must be balanced again whenever a file grows |
+| The simulator's tests during the builds | By the sums it gains under two minutes, once lanes share the files |
+| Files with no faults on fewer cores | Nearly every file that starts a server kills or freezes one |
+
+This does not reach 20 minutes. The builds and the tests that only compute need about ten of the whole machine, and the fault tests, which mostly wait, need fourteen more.
