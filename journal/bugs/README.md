@@ -477,3 +477,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A prompt of one token ended two engines](a-prompt-of-one-token-ended-two-engines.md)
 - [A kept `stop` ended a gateway](a-kept-stop-ended-a-gateway.md)
 - [An early property took a later one's name](an-early-property-took-a-later-ones-name.md)
+- [A broken call had arguments that parsed](a-broken-call-that-parsed.md)
+- [A list of elements lost its names](a-list-of-elements-lost-its-names.md)
+- [Valid Python was a broken call](valid-python-was-a-broken-call.md)

@@ -9,3 +9,5 @@
 **The fix.** [From a mistake on, the answer comes as it was written](../mistakes-and-families.md), unless the tool is strict.
 
 **The tests.** `a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written`, `an_answer_may_mention_the_tag_that_ends_its_reasoning` and `python/tests/try_agents.py`.
+
+`test_random_calls_satisfy_their_schemas_once_parsed` still expected the error, and failed once a random call had an unlisted name twice. It now expects a broken call, and checks its reason with a strict tool.

@@ -111,11 +111,16 @@ def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
         assert texts, rules
         validator = Draft202012Validator(rules, format_checker=FormatChecker())
         for text, answer in zip(texts, parsed(name, rules, texts), strict=True):
-            # No grammar can keep an unlisted name from coming twice. That is an error, and no wrong call.
-            if re.match("a call has two values named `(?!x`)", answer["error"] or ""):
-                continue
             assert not answer["error"], (rules, text)
             [call] = answer["calls"]
+            # No grammar can keep an unlisted name from coming twice. That breaks a call, and makes no wrong one.
+            if answer["has_mistake"]:
+                [strict] = parsed(name, rules, [text], is_strict=True)
+                assert re.match("a call has two values named `(?!x`)", strict["error"]), text
+                assert text.endswith(call["arguments"].rpartition("\n")[2])
+                with pytest.raises(json.JSONDecodeError):
+                    json.loads(call["arguments"])
+                continue
             assert validator.is_valid(json.loads(call["arguments"])), (rules, text)
 
 

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import pytest
-from matching import COMPILER, INTEGER, STRING, judge
+from matching import COMPILER, INTEGER, STRING, TOKENS, judge
 from trier import Trier, schema
 
+from baton_kv.masks import Answer
 from baton_kv.params import read_wanted
 from baton_kv.trials import Unfit
 
@@ -38,6 +39,12 @@ def test_a_schema_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier)
         [matcher] = COMPILER.compile(*grammar).matchers
         for token in b'"' + b"a" * 300 + b'"':
             assert any(matcher.mask()) and matcher.take(token)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_stop_token_that_a_grammar_needs_ends_its_answer() -> None:
+    matchers = COMPILER.compile("regex", "y").matchers
+    assert Answer(matchers, None, TOKENS, {ord("y")}, set()).accept_tokens("id", [ord("y")])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

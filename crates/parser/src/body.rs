@@ -219,7 +219,8 @@ impl Body {
         let is_whole = |it: &&str| {
             it.len() >= taken.len() && it.matches('}').count() >= it.matches('{').count()
         };
-        bare.map(str::trim_end).filter(is_whole).unwrap_or(text)[sent..].into()
+        let own = bare.map(str::trim_end).filter(is_whole).unwrap_or(text);
+        own[sent..].to_owned() + &Call::sequel_of_broken(own, &self.written)
     }
 
     /// `unread` is the text that no step could read.

@@ -157,6 +157,9 @@ impl Harmony {
             Err(_) => Piece::BrokenCall(written.clone()),
         };
         pieces.push(Piece::Arguments(written[sent..].into()));
+        if last != Piece::CallEnd {
+            pieces.push(Piece::Arguments(Call::sequel_of_broken(arguments, &written)));
+        }
         pieces.push(last);
         Ok(())
     }

@@ -16,7 +16,7 @@ pub enum Piece {
     Arguments(String),
     /// The open call has passed its checks. One that the answer's limit cuts off has no end.
     CallEnd,
-    /// The open call could not be read, and its arguments were text that may be no JSON. This is all of
+    /// The open call could not be read, and its arguments were text that is no JSON. This is all of
     /// it, as the model wrote it.
     BrokenCall(String),
 }

@@ -30,6 +30,11 @@ impl Python {
         self.quote.is_none() && self.held.is_empty()
     }
 
+    /// Begins or ends a string that no single quote can end.
+    pub(crate) fn set_long_string(&mut self, is_open: bool) {
+        self.quote = is_open.then_some(char::MAX);
+    }
+
     pub(crate) fn rewrite(&mut self, text: &str) -> String {
         let mut json = String::new();
         for character in text.chars() {

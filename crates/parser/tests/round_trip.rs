@@ -260,15 +260,15 @@ fn an_answer_that_quotes_its_formats_tags_arrives_exactly_or_as_it_was_written()
     assert!(exact > 10 * twins && twins > 0, "{exact} were exact, and {twins} had twins");
 }
 
-/// A broken call's arguments are the model's own text, or else are no JSON and end with that text.
+/// A broken call's arguments are no JSON. They are the model's own text, or else end with that text.
 fn assert_is_as_written(text: &str, pieces: &[Piece]) {
     let is_right = match pieces {
         [.., Piece::Arguments(json), Piece::BrokenCall(written)] => {
             let is_no_json = serde_json::from_str::<&RawValue>(json).is_err();
             text.ends_with(written)
-                && (written.contains(json) || (is_no_json && json.ends_with(written)))
+                && is_no_json
+                && (written.contains(json) || json.ends_with(written))
         }
-        [.., Piece::BrokenCall(written)] => text.ends_with(written),
         // It may follow other content, with markup between them.
         [.., Piece::Content(written)] => {
             written.match_indices(['<', '[', '{', ']']).any(|it| text.ends_with(&written[it.0..]))

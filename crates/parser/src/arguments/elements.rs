@@ -23,6 +23,8 @@ struct Element {
     index: Option<usize>,
     /// How many items it has had, if it is an array.
     items: Option<usize>,
+    /// That of its first child.
+    item_name: String,
 }
 
 impl ElementReader {
@@ -66,6 +68,10 @@ impl ElementReader {
             Match::Maybe => return Ok(false),
             Match::No => None,
         };
+        // An array has no place for names that tell its items apart.
+        if self.open.last().is_some_and(|it| it.items.is_some() && it.item_name != name) {
+            return Err(Error::misshapen());
+        }
         let count = self.open.last_mut().and_then(|it| it.items.as_mut());
         let index = count.map(|it| std::mem::replace(it, *it + 1));
         let allowed = if self.open.is_empty() {
@@ -90,7 +96,8 @@ impl ElementReader {
             return Err(Error::misshapen());
         }
         let items = (is_container && is_array).then_some(0);
-        self.open.push(Element { name: name.into(), index, items });
+        let item_name = child.unwrap_or_default().into();
+        self.open.push(Element { name: name.into(), index, items, item_name });
         Ok(true)
     }
 }

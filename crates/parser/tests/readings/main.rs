@@ -25,7 +25,7 @@ fn reasoning(begins_in: BeginsIn, setup: Setup) -> Setup {
 
 /// `(reasoning)`, content, `[name arguments]` with its `]` only if it has ended or `?` if it is broken, and `!` for an error.
 fn show(pieces: &[Piece], result: &Result<(), Error>) -> String {
-    // Arguments that were rewritten are followed by their whole call, which is left out here.
+    // A broken call's arguments may be followed by the whole call, which is left out here.
     let whole_call = match pieces.last() {
         Some(Piece::BrokenCall(written)) => format!("\n{written}"),
         _ => String::new(),
@@ -402,6 +402,72 @@ fn what_is_not_quite_a_call_comes_as_it_was_written() {
 }
 
 #[test]
+fn no_client_can_parse_the_arguments_of_a_broken_call() {
+    let twice = r#"{"x": "ls", "x": "rm a"}"#;
+    let header = "<|channel|>commentary to=functions.w<|message|>";
+    for (format, text, own) in [
+        ("hermes", hermes(twice), twice),
+        ("hermes", hermes(r#""ls""#), r#""ls""#),
+        ("hermes", hermes(r#"{"x": NaN}"#), r#"{"x": NaN}"#),
+        ("hermes", r#"<tool_call>{"name": "w", "arguments": {}"#.into(), "{}"),
+        ("mistral", format!("[TOOL_CALLS]w[ARGS]{twice}"), twice),
+        ("mistral", "[TOOL_CALLS]w[ARGS]".into(), ""),
+        ("openai", twice.into(), twice),
+    ] {
+        let header = if format == "openai" { header } else { "" };
+        let reasoning = ReasoningFormat::named("openai_gptoss")
+            .filter(|_| !header.is_empty())
+            .map(|format| Reasoning { format, begins_in: BeginsIn::Either, ends_at_token: false });
+        let (mut parser, mut pieces) =
+            (Parser::new(Setup { reasoning, ..calling(format) }), vec![]);
+        if let Some(start) = header.strip_suffix("<|message|>") {
+            parser.push(start, &mut pieces).unwrap();
+            parser.push_special("<|message|>", &mut pieces).unwrap();
+        }
+        parser.push(&text, &mut pieces).unwrap();
+        parser.finish(End::Stop, &mut pieces).unwrap();
+        let written = format!("{header}{text}");
+        let arguments = Piece::Arguments(format!("{own}\n{written}"));
+        assert_eq!(pieces[1..], [arguments, Piece::BrokenCall(written)]);
+    }
+}
+
+#[test]
+fn a_list_of_elements_loses_no_name_that_tells_its_items_apart() {
+    for (items, json) in
+        [("<a>1</a><a>2</a>", "[1, 2]"), ("<a>1</a><b>2</b>", "?"), ("<item>1</item><b>2</b>", "?")]
+    {
+        let call = format!(r#"<tool_call><invoke name="w"><x>{items}</x></invoke></tool_call>"#);
+        let schema = json!({"type": "array", "items": {"type": "integer"}});
+        assert_eq!(value("minimax_m3", &schema, &call.replace('<', "]<]minimax[>[<")), json);
+    }
+}
+
+#[test]
+fn a_literal_is_read_as_python_reads_it() {
+    for (literal, json) in [
+        ("'a', ", r#""a""#),
+        ("[1, {'a': ',]',},\n]", r#"[1, {"a": ",]"}]"#),
+        ("[,]", "?"),
+        ("[1,,]", "?"),
+        ("\"\"\"a\n\"b\" '''\\\"\"\"\"", r#""a\n\"b\" '''\"""#),
+        ("'''it's\\n'''", r#""it's\n""#),
+        ("['', \"\", '''''']", r#"["", "", ""]"#),
+        ("'a\nb'", "?"),
+        (r"'\d+\.\\d\n'", r#""\\d+\\.\\d\n""#),
+        ("((1, 'a)'), (), (2,), [3])", r#"[[1, "a)"], [], [2], [3]]"#),
+        ("(1)", "?"),
+        ("([1, 2])", "?"),
+        ("(1, 2]", "?"),
+        ("[1, 2)", "?"),
+        ("[.5, -.5, 1.5]", "[0.5, -0.5, 1.5]"),
+    ] {
+        assert_eq!(value("pythonic", &json!({}), &format!("[w(x={literal})]")), json, "{literal}");
+    }
+    assert_eq!(value("gemma4", &json!({}), "<|tool_call>call:w{x:[1,],}<tool_call|>"), "[1]");
+}
+
+#[test]
 fn a_call_that_the_request_forbids_is_content() {
     let (call, named) = (hermes("{}"), |name: &str| Choice::Named(name.into()));
     let list = r#"[{"name": "w", "parameters": {"x": 1}}, {"parameters": {}, "name": "w"}]"#;
@@ -662,6 +728,13 @@ fn each_message_of_harmony_is_what_its_header_says() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "it is broken")]
+    fn a_rare_literal_is_read_as_python_reads_it() {
+        let read = |it| value("pythonic", &json!({}), &format!("[w(x={it})]"));
+        assert!(["{1: 2}", "5.", r"'\101'", "'a' 'b'"].map(read) != ["?"; 4], "it is broken");
+    }
 
     /// vLLM has no grammar for it, so the request is neither held to its `tool_choice` nor refused.
     #[test]
