@@ -214,6 +214,7 @@ def test_a_prefills_worker_is_answered_only_once_a_grammar_can_be_tried(trier: T
     routes, app, send = Routes(mock.AsyncMock()), mock.Mock(), mock.AsyncMock()
     routes.model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
     scope = {"type": "http", "path": "/baton/engine", "app": app, "server": ("::1", 80)}
+    scope["query_string"], app.state.engine_client.engine_core.engine_ranks_managed = b"", [0]
     with mock.patch("baton_kv.routes._engine", return_value={}):
         trier.loop.run_until_complete(routes(scope, mock.AsyncMock(), send))
     assert routes.trials and routes.trials._process, "the trials' process was not started"

@@ -43,7 +43,7 @@ class Excuses:
         is_taken = any(own.body == c.body != other.body and own.over + MEMORY < other.head for own in earlier for other in earlier)
         heads = [o.head for o in earlier if c.after and o.body == c.body and any(event[3] == c.after for event in o.texts)]
         hits_until = {200: lambda k: k.end + MOMENT, 503: lambda k: k.sent + MEMORY, 0: lambda k: k.sent + MEMORY}
-        is_dropped = bool(heads) and any(k.status in hits_until and max(heads) <= hits_until[k.status](k) and k.sent + MEMORY <= c.over
+        is_dropped = bool(heads) and max(heads) + MEMORY <= c.over + MOMENT and any(k.status in hits_until and max(heads) <= hits_until[k.status](k) and k.sent + MEMORY <= c.over
                                          for k in self.judge.cancels_by_id[c.key])
         return is_taken or is_dropped or any(grounds.UNLOGGED and o.is_unlogged or grounds.DISCARDED and self.table.was_discarded(o.sent, c.over) for o in earlier)
 

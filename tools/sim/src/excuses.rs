@@ -144,7 +144,8 @@ impl<'a> Excuses<'a> {
             begun_at.is_some_and(|at| at <= hits_until) && cancel.sent + MEMORY <= connection.ended
         };
         let is_dropped =
-            rivals.iter().chain([&record]).filter_map(|it| it.cancel).any(has_dropped_it);
+            rivals.iter().chain([&record]).filter_map(|it| it.cancel).any(has_dropped_it)
+                && may_be_freed(&[rivals, &[record]].concat(), record.due..connection.ended);
         let mut rivals = rivals.iter().flat_map(|it| &it.connections);
         let may_be_taken = rivals.any(|it| {
             it.sent <= connection.ended

@@ -487,6 +487,21 @@ fn a_call_that_the_request_forbids_is_content() {
 }
 
 #[test]
+fn a_forced_call_that_no_grammar_held_must_have_been_made() {
+    let call = hermes("{}");
+    for (choice, text, is_error) in [
+        (Choice::Required, "Hi", true),
+        (Choice::Named("v".into()), &call, true),
+        (Choice::Named("w".into()), &call, false),
+        (Choice::Auto, "Hi", false),
+    ] {
+        let tools = Some(Tools { choice, ..tools("hermes", json!({}), false) });
+        let shown = read(Setup { tools, is_free: true, ..Setup::default() }, text);
+        assert_eq!(shown.ends_with('!'), is_error, "{shown}");
+    }
+}
+
+#[test]
 fn reasoning_ends_at_the_first_tag_that_ends_it() {
     let call = hermes("{}");
     for (begins_in, text, shown) in [
