@@ -35,6 +35,18 @@ A closed loop of four clients never empties the queue, so CoDel's test alone wou
 - **c.** An engine that slowed by a quarter failed admitted requests. So the margin is a share of the wait, and not a fixed time.
 - Azure's trace is bursty, so at twice its limit queues are often empty, and the share of refusals fades in each lull. Late prompts were the long ones, and each took the time of several short ones.
 
+## On real vLLMs
+
+`baton up --engine vllm` on SmolLM2, with the same benchmark. Other tests were running on the machine.
+
+| Threads for each vLLM | Four at a time, twice | All 24 at once |
+|---|---|---|
+| Four | 24 and 24 served, with a p99 TTFT of 2.7 and 1.6 s | 9 served, within 3.2 s |
+| One, on an overloaded core, where a prompt took about 2 s | 2 and 2. The third could not have been in time | 1 |
+
+The old build was not run beside it. So `four_clients_that_each_wait_for_their_answer_are_all_served` has the first report's speed, on a scripted engine.
+An independent check found that a burst of hundreds still does not wait, which is a known issue.
+
 ## The cost
 
 - At its limit, `azure-code` is 99.07% good, from 99.29%. It has 35 refusals in place of 157, and 0.8% begin late.

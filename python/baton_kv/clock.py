@@ -1,5 +1,6 @@
 """Gives a chat template the time at which its answer began, so that a retry has the same prompt."""
 
+import functools
 from contextvars import ContextVar
 from datetime import datetime, timedelta
 from typing import Any
@@ -40,6 +41,7 @@ def lend_clock(renderer: Any) -> None:
     # gpt-oss has code in place of a template.
     system_message = find(harmony_utils, "get_system_message", "start_date")
 
+    @functools.wraps(system_message)
     def system_message_with_clock(*arguments: Any, **named: Any) -> Any:
         if (clock := CLOCK.get()) and not envs.VLLM_SYSTEM_START_DATE:
             named["start_date"] = clock.strftime_now("%Y-%m-%d")

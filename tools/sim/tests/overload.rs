@@ -36,10 +36,10 @@ fn whoever_is_admitted_under_overload_gets_a_first_token_in_time() {
     assert!((1100..1300).contains(&served), "{served} were served");
 }
 
-/// When each of so many prompts of half a second, all sent at once, had its first token or `busy`.
-fn burst(rig: &mut Rig, prompts: usize) -> [Vec<Duration>; 2] {
+/// When each of so many prompts, all sent at once, had its first token or `busy`. 3,300 pages take half a second.
+fn burst(rig: &mut Rig, prompts: usize, pages: usize) -> [Vec<Duration>; 2] {
     let (began, [mut served, mut refused]) = (rig.now, [Vec::new(), Vec::new()]);
-    let open = |number| rig.open(chat(&format!("burst-{number}-"), 3300));
+    let open = |number| rig.open(chat(&format!("burst-{number}-"), pages));
     let mut waiting = Vec::from_iter((0..prompts).map(open));
     while !waiting.is_empty() {
         rig.run_ms(10);
@@ -58,7 +58,7 @@ fn burst(rig: &mut Rig, prompts: usize) -> [Vec<Duration>; 2] {
 
 #[test]
 fn a_burst_waits_for_as_long_as_a_first_token_may_take() {
-    let [served, refused] = burst(&mut Rig::new(FenceKind::Revoke, 100_000), 12);
+    let [served, refused] = burst(&mut Rig::new(FenceKind::Revoke, 100_000), 12, 3300);
     assert!(served.len() >= 7 && served.iter().all(|it| it.as_secs() < 5), "{served:?}");
     assert!(!refused.is_empty() && refused.iter().all(|it| it.as_secs() < 2), "{refused:?}");
 }
@@ -68,7 +68,7 @@ fn a_raised_objective_gives_that_much_queue() {
     let objective = TtftObjective { base: Duration::from_secs(60), ..TtftObjective::default() };
     let gateway = Lone::with_objective(objective);
     let mut rig = Rig::behind(gateway, FenceKind::Revoke, 300_000, Sabotage::default());
-    let [served, refused] = burst(&mut rig, 80);
+    let [served, refused] = burst(&mut rig, 80, 3300);
     assert!(refused.is_empty() && served[79].as_secs() > 35, "{served:?}");
     let is_accepted = |it: &&Message| matches!(it, Message::Reply(_, _, Reply::Accepted { .. }));
     assert_eq!(rig.history.iter().filter(is_accepted).count(), 80, "one timed out in the queue");
@@ -94,4 +94,16 @@ fn short_prompts_do_not_take_the_room_that_a_moved_stream_is_waiting_for() {
     assert_eq!(refusal(20, Priority::New, 1), Some(Refusal::Busy));
     // It has not asked again, so it has found room elsewhere.
     assert_eq!(refusal(300, Priority::New, 1), None);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Prefill could do them all in 3 s.
+    #[test]
+    #[should_panic(expected = "were refused")]
+    fn a_burst_of_hundreds_of_prompts_waits_too() {
+        let [_, refused] = burst(&mut Rig::new(FenceKind::Revoke, 100_000), 240, 125);
+        assert!(refused.is_empty(), "{} were refused", refused.len());
+    }
 }
