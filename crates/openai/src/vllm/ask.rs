@@ -155,11 +155,12 @@ impl Common<'_> {
         Ok((ask, prompt.with_time(rendered.rendered_at)))
     }
 
-    /// A limit gives way to the operator's. Only Anthropic's API has it give way to the context too.
+    /// A limit gives way to the operator's. It gives way to the context only in Anthropic's API,
+    /// or beside a prompt that is cut to fit.
     fn within_limit(&self, prompt_tokens: usize, room: u64) -> Result<Ask, Error> {
-        let Draft { route, max_tokens, context_tokens, .. } = *self.draft;
-        let is_capped = |context| prompt_tokens as u64 + room < context;
-        let is_too_long = |limit, context| limit > context || (limit > room && !is_capped(context));
+        let Draft { route, max_tokens, context_tokens, is_truncated, .. } = *self.draft;
+        let gives_way = |context| is_truncated || prompt_tokens as u64 + room < context;
+        let is_too_long = |limit, context| limit > context || (limit > room && !gives_way(context));
         let (context, limit) = match max_tokens.zip(context_tokens) {
             Some((limit, context))
                 if is_too_long(limit, context as u64) && route.path != MESSAGES =>
