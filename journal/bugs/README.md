@@ -480,3 +480,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A broken call had arguments that parsed](a-broken-call-that-parsed.md)
 - [A list of elements lost its names](a-list-of-elements-lost-its-names.md)
 - [Valid Python was a broken call](valid-python-was-a-broken-call.md)
+- [A gateway was ready before it was in service](a-gateway-was-ready-before-it-was-in-service.md)

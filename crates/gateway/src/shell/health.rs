@@ -107,7 +107,8 @@ impl GatewayShell {
     }
 
     fn takes_requests(&self) -> bool {
-        self.health.has_been_ready && !self.health.is_leaving
+        // That is noted only at a tick, and no check may pass before this one does.
+        (self.health.has_been_ready || self.gateway.is_ready()) && !self.health.is_leaving
     }
 
     fn is_outdone(&self) -> bool {
