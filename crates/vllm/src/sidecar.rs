@@ -47,6 +47,9 @@ pub struct LinkLoad {
     pub utilisation: f32,
     /// Of the promises that have been asked for, and have not all left.
     pub pages_left: BTreeMap<Promise, usize>,
+    /// Until its tier in host memory has loaded what it has been asked for, and what a page adds to that.
+    pub load_time: Duration,
+    pub page_load_time: Duration,
 }
 
 /// Feed it events and the time, and then carry out each [`Sidecar::poll_action`].
@@ -240,6 +243,7 @@ impl<M: Memory> Sidecar<M> {
             page_time: link.page_time(now),
             utilisation: link.utilisation(now),
             pages_left: self.asks.pages_left(),
+            ..LinkLoad::default()
         }
     }
 

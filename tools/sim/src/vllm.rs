@@ -120,6 +120,8 @@ impl Vllm {
             block_tokens: 16,
             streams_max: 256,
             takes_whole_prompts: false,
+            waits_for_orders: false,
+            prepares_prompts: false,
             pass_cost: cost,
             step_cost: cost,
         }

@@ -67,10 +67,14 @@ pub enum Request {
     /// Computes a prompt and stages its pages.
     Prefill {
         tokens: Vec<TokenId>,
-        salt: BlockHash,
+        /// The gateway's names for them, of which the first is the salt. A trial has only that one.
+        blocks: Arc<[BlockHash]>,
         holder: Option<Holder>,
         /// As in [`Order::Advance`]. With none, the whole prompt is one chunk.
         first_chunk: Option<u32>,
+        /// Another worker keeps this prompt, so the pages that are computed, loaded or fetched for it are
+        /// evicted first. Otherwise none of its pages is spare any longer.
+        is_spare: bool,
         /// Asks for [`Event::Scored`], with so many of the likeliest tokens at each place.
         scores: Option<u8>,
     },
@@ -84,6 +88,9 @@ pub enum Request {
         /// Where its pages are, from [`Event::Staged`]. With none, the engine computes them.
         handle: Option<Arc<str>>,
         place: Option<Place>,
+        /// Another worker keeps this sequence, so once it has ended, its pages from this block of 16 tokens
+        /// on are evicted first. With none, none of its pages is spare any longer.
+        spare_from: Option<u32>,
     },
     /// Fetches the page that a prefill has staged, to prove a path. It waits for no room.
     FetchSample { handle: Arc<str> },
@@ -94,6 +101,10 @@ pub enum Request {
 pub struct Holder {
     /// Where each of its ranks' sidecars takes calls, with commas between.
     pub addresses: Arc<str>,
+    /// How many of the prompt's first tokens it has said that it has.
+    pub tokens: u32,
+    /// The engine loads no more than these from its own host memory, and fetches the rest meanwhile.
+    pub own_tokens: u32,
     pub wait: Duration,
 }
 
@@ -119,7 +130,7 @@ pub struct Cut {
 /// What comes of a job.
 #[derive(Clone, Debug, Deserialize)]
 pub enum Event {
-    /// A prompt's first chunk has begun, and its pages can be asked for.
+    /// A prompt has its cached prefix, and its pages can be asked for.
     Staging {
         promise: Promise,
         cached_tokens: u32,
@@ -153,13 +164,30 @@ impl Request {
 
     /// A prompt that is computed all at once.
     pub(super) fn prompt(tokens: Vec<TokenId>, salt: BlockHash) -> Self {
-        Self::Prefill { tokens, salt, holder: None, first_chunk: None, scores: None }
+        let blocks = [salt].into();
+        Self::Prefill {
+            tokens,
+            blocks,
+            holder: None,
+            first_chunk: None,
+            is_spare: false,
+            scores: None,
+        }
     }
 
     /// A stream from the shortest prompt.
     pub(super) fn stream(salt: BlockHash, max_tokens: u32, sampling: Sampling) -> Self {
         let tokens = Self::SAMPLE.0.into();
-        Self::Decode { tokens, salt, max_tokens, sampling, logged: 0, handle: None, place: None }
+        Self::Decode {
+            tokens,
+            salt,
+            max_tokens,
+            sampling,
+            logged: 0,
+            handle: None,
+            place: None,
+            spare_from: None,
+        }
     }
 
     /// The least that an engine can be asked.

@@ -26,19 +26,19 @@ impl Request {
     pub fn to_json(&self, layout: Option<&str>) -> serde_json::Result<(Box<RawValue>, &[TokenId])> {
         let (mut body, mut params) = (Object::new(), Object::new());
         let (tokens, salt) = match self {
-            Self::Prefill { tokens, salt, holder, scores, .. } => {
+            Self::Prefill { tokens, blocks, holder, scores, .. } => {
                 set(&mut params, "max_tokens", &1)?;
                 set(&mut params, "temperature", &0)?;
                 set(&mut params, "prompt_logprobs", scores)?;
                 let mut transfer = json!({"do_remote_decode": true});
-                if let Some(Holder { addresses, wait }) = holder {
+                if let Some(Holder { addresses, wait, .. }) = holder {
                     transfer["baton_holder"] = addresses.split(',').collect();
                     transfer["baton_wait_ms"] = (wait.as_millis() as u64).into();
                 }
                 set(&mut body, "kv_transfer_params", &transfer)?;
-                (&tokens[..], salt)
+                (&tokens[..], &blocks[0])
             }
-            Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place } => {
+            Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place, .. } => {
                 body = serde_json::from_str(sampling.opaque.as_deref().unwrap_or("{}"))?;
                 let written = body.get("sampling_params").map_or("{}", |it| it.get());
                 params = serde_json::from_str(written)?;
@@ -125,6 +125,7 @@ mod tests {
                 logged,
                 handle: Some("{}".into()),
                 place: None,
+                spare_from: None,
             };
             let body: Value = serde_json::from_str(request.to_json(None).unwrap().0.get()).unwrap();
             assert_eq!(body["kv_transfer_params"]["baton_logged"].as_u64(), told);

@@ -410,6 +410,8 @@ mod tests {
             footprint: Default::default(),
             streams_max: 1,
             takes_whole_prompts: false,
+            waits_for_orders: false,
+            prepares_prompts: false,
             pass_cost: Default::default(),
             step_cost: Default::default(),
             tier: Default::default(),

@@ -50,6 +50,8 @@ fn engine(streams_max: usize) -> Engine {
         footprint: Footprint::default(),
         streams_max,
         takes_whole_prompts: false,
+        waits_for_orders: false,
+        prepares_prompts: false,
         pass_cost: cost(1),
         step_cost: cost(10),
         tier: Tier::default(),
@@ -103,7 +105,14 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
 
 fn pull(attempt: u8, log: &[TokenId]) -> Call {
     let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-    Call::Pull { attempt, prompt, log: log.to_vec(), handle: "{}".into(), is_suspect: false }
+    Call::Pull {
+        attempt,
+        prompt,
+        log: log.to_vec(),
+        handle: "{}".into(),
+        is_suspect: false,
+        spare_from: None,
+    }
 }
 
 /// Says that slots from `first` on now have the blocks of 16 tokens with those names.
@@ -125,7 +134,7 @@ fn is_admitted(worker: &mut Worker, call: Call) -> bool {
 fn tenant_of_the_next_prompt(worker: &mut Worker) -> u8 {
     worker.handle(ms(140), Job(1), Event::Staged { cached_tokens: 0, handle: "{}".into() });
     match actions(worker).pop() {
-        Some(Action::Order(Order::Start(_, Request::Prefill { salt, .. }))) => salt.0[0],
+        Some(Action::Order(Order::Start(_, Request::Prefill { blocks, .. }))) => blocks[0].0[0],
         other => panic!("{other:?}"),
     }
 }
@@ -200,7 +209,7 @@ fn a_token_costs_no_more_in_a_large_batch() {
             worker.call(
                 NOW,
                 GATEWAY,
-                Call::Pull { attempt, prompt, log, handle, is_suspect: false },
+                Call::Pull { attempt, prompt, log, handle, is_suspect: false, spare_from: None },
             );
         }
         let step = |number: u64| {

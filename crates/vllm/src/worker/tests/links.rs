@@ -7,7 +7,10 @@ use super::*;
 /// A prompt has ten pages, and is due in 900 ms.
 fn behind_a_link(page_ms: u64, pages_left: &[(u64, usize)], worker: &mut Worker) {
     let pages_left = pages_left.iter().map(|&(job, pages)| (Promise(job), pages)).collect();
-    worker.handle_link_load(NOW, LinkLoad { page_time: ms(page_ms), utilisation: 0.5, pages_left });
+    worker.handle_link_load(
+        NOW,
+        LinkLoad { page_time: ms(page_ms), utilisation: 0.5, pages_left, ..LinkLoad::default() },
+    );
 }
 
 /// Each job's promise has its number.

@@ -230,7 +230,14 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
         let is_suspect = attempt < 6;
         assert!(is_admitted(&mut worker, stream(attempt, is_suspect.into(), 1, 1)));
         let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-        let pull = Call::Pull { attempt, prompt, log: Vec::new(), handle: "{}".into(), is_suspect };
+        let pull = Call::Pull {
+            attempt,
+            prompt,
+            log: Vec::new(),
+            handle: "{}".into(),
+            is_suspect,
+            spare_from: None,
+        };
         worker.call(NOW, GATEWAY, pull);
     }
     actions(&mut worker);
@@ -295,9 +302,9 @@ impl Bench {
                 Action::Reply(_, reply) => self.replies.push((self.now, reply)),
                 Action::Order(Order::Start(
                     job,
-                    Request::Prefill { tokens, salt, first_chunk, .. },
+                    Request::Prefill { tokens, blocks, first_chunk, .. },
                 )) => {
-                    let (tenant, length) = (salt.0[0].into(), tokens.len());
+                    let (tenant, length) = (blocks[0].0[0].into(), tokens.len());
                     self.jobs.insert(job, Pass { tenant, length, begun: None });
                     self.chunks.push_back((job, first_chunk.map_or(length, |it| it as usize)));
                 }
