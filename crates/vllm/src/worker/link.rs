@@ -88,9 +88,6 @@ pub enum Request {
         /// Where its pages are, from [`Event::Staged`]. With none, the engine computes them.
         handle: Option<Arc<str>>,
         place: Option<Place>,
-        /// Another worker keeps this sequence, so once it has ended, its pages from this block of 16 tokens
-        /// on are evicted first. With none, none of its pages is spare any longer.
-        spare_from: Option<u32>,
     },
     /// Fetches the page that a prefill has staged, to prove a path. It waits for no room.
     FetchSample { handle: Arc<str> },
@@ -178,16 +175,7 @@ impl Request {
     /// A stream from the shortest prompt.
     pub(super) fn stream(salt: BlockHash, max_tokens: u32, sampling: Sampling) -> Self {
         let tokens = Self::SAMPLE.0.into();
-        Self::Decode {
-            tokens,
-            salt,
-            max_tokens,
-            sampling,
-            logged: 0,
-            handle: None,
-            place: None,
-            spare_from: None,
-        }
+        Self::Decode { tokens, salt, max_tokens, sampling, logged: 0, handle: None, place: None }
     }
 
     /// The least that an engine can be asked.

@@ -38,7 +38,7 @@ impl Request {
                 set(&mut body, "kv_transfer_params", &transfer)?;
                 (&tokens[..], &blocks[0])
             }
-            Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place, .. } => {
+            Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place } => {
                 body = serde_json::from_str(sampling.opaque.as_deref().unwrap_or("{}"))?;
                 let written = body.get("sampling_params").map_or("{}", |it| it.get());
                 params = serde_json::from_str(written)?;
@@ -125,7 +125,6 @@ mod tests {
                 logged,
                 handle: Some("{}".into()),
                 place: None,
-                spare_from: None,
             };
             let body: Value = serde_json::from_str(request.to_json(None).unwrap().0.get()).unwrap();
             assert_eq!(body["kv_transfer_params"]["baton_logged"].as_u64(), told);

@@ -20,7 +20,6 @@ pub(super) struct Pull {
     pub(super) prompt: Vec<TokenId>,
     pub(super) log: Vec<TokenId>,
     pub(super) handle: Arc<str>,
-    pub(super) spare_from: Option<u32>,
 }
 
 pub(super) struct Stream {

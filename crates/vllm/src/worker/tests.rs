@@ -105,14 +105,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
 
 fn pull(attempt: u8, log: &[TokenId]) -> Call {
     let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-    Call::Pull {
-        attempt,
-        prompt,
-        log: log.to_vec(),
-        handle: "{}".into(),
-        is_suspect: false,
-        spare_from: None,
-    }
+    Call::Pull { attempt, prompt, log: log.to_vec(), handle: "{}".into(), is_suspect: false }
 }
 
 /// Says that slots from `first` on now have the blocks of 16 tokens with those names.
@@ -209,7 +202,7 @@ fn a_token_costs_no_more_in_a_large_batch() {
             worker.call(
                 NOW,
                 GATEWAY,
-                Call::Pull { attempt, prompt, log, handle, is_suspect: false, spare_from: None },
+                Call::Pull { attempt, prompt, log, handle, is_suspect: false },
             );
         }
         let step = |number: u64| {

@@ -89,11 +89,7 @@ impl Decode {
     }
 
     /// A pre-copy asks for one token, which is dropped. Its pages then stay in the engine's cache.
-    fn request_for(
-        &self,
-        stream: &Stream,
-        Pull { prompt, log, handle, spare_from }: Pull,
-    ) -> Request {
+    fn request_for(&self, stream: &Stream, Pull { prompt, log, handle }: Pull) -> Request {
         let (sampling, logged) = match stream.is_pre_copy() {
             true => (Sampling::default(), 0),
             false => (stream.sampling.clone(), log.len()),
@@ -106,7 +102,6 @@ impl Decode {
             logged,
             handle: Some(handle),
             place: Some(self.place_of(stream)),
-            spare_from,
         }
     }
 

@@ -335,7 +335,7 @@ fn a_suspect_begins_beside_no_request_of_the_other_stage() {
     bench.steps_until_staged();
 
     let Call::Pull { attempt, prompt, log, handle, .. } = pull(2, &[]) else { unreachable!() };
-    let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: true, spare_from: None };
+    let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: true };
     let calls = [Call::Prefill(order(8, 100, 9000)), reserve(2, 0), pull];
     assert_eq!(calls.map(|it| bench.refusal(it)), [None; 3]);
     assert_eq!(

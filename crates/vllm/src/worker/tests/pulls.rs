@@ -15,7 +15,7 @@ fn decode(streams_max: usize) -> Worker {
 
 fn early(attempt: u8) -> Call {
     let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-    Call::PullEarly { attempt, prompt, log: Vec::new(), handle: "first".into(), spare_from: None }
+    Call::PullEarly { attempt, prompt, log: Vec::new(), handle: "first".into() }
 }
 
 fn staged(attempt: u8, handle: &str) -> Call {
@@ -117,7 +117,7 @@ fn a_suspect_begins_beside_no_early_pull() {
     let mut worker = pulling(256);
     assert!((2..=3).all(|it| is_admitted(&mut worker, stream(it, it, 1, 1))));
     let (attempt, prompt, log, handle) = (AttemptId(2), vec![TokenId(0)], Vec::new(), "own".into());
-    let suspect = Call::Pull { attempt, prompt, log, handle, is_suspect: true, spare_from: None };
+    let suspect = Call::Pull { attempt, prompt, log, handle, is_suspect: true };
     assert_eq!(after(&mut worker, suspect), ["stop 1", "start 2 from own"]);
     assert!(after(&mut worker, early(3)).is_empty());
 }

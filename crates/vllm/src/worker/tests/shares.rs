@@ -230,14 +230,7 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
         let is_suspect = attempt < 6;
         assert!(is_admitted(&mut worker, stream(attempt, is_suspect.into(), 1, 1)));
         let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-        let pull = Call::Pull {
-            attempt,
-            prompt,
-            log: Vec::new(),
-            handle: "{}".into(),
-            is_suspect,
-            spare_from: None,
-        };
+        let pull = Call::Pull { attempt, prompt, log: Vec::new(), handle: "{}".into(), is_suspect };
         worker.call(NOW, GATEWAY, pull);
     }
     actions(&mut worker);
