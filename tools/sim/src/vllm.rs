@@ -122,6 +122,7 @@ impl Vllm {
             takes_whole_prompts: false,
             waits_for_orders: false,
             prepares_prompts: false,
+            can_pause: true,
             pass_cost: cost,
             step_cost: cost,
         }
@@ -131,7 +132,7 @@ impl Vllm {
     pub fn obey(&mut self, order: Order, chance: impl FnOnce() -> u64) {
         match order {
             Order::Start(job, request) => self.start(job, &request, chance()),
-            Order::Lend(_) | Order::Schedule { .. } => {}
+            Order::Lend(_) | Order::Hold(_) | Order::Schedule { .. } => {}
             Order::Advance(job, tokens) => {
                 _ = self.jobs.entry(job).and_modify(|it| it.allowed += tokens)
             }

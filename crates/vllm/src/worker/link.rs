@@ -20,6 +20,8 @@ pub enum Order {
     Advance(Job, u32),
     /// From now on, a step computes at most this many tokens of each prompt, however long its chunk.
     Lend(Option<u32>),
+    /// From now on, steps leave out these streams, and no others. They keep their blocks.
+    Hold(Vec<Job>),
     Stop(Job),
     /// Stages a running stream's pages. It goes on, and [`Event::HandedOff`] follows.
     HandOff(Job),
@@ -36,6 +38,9 @@ pub enum Report {
     Step(Vec<(Job, Event)>),
     /// It comes before the report of the step that made these changes.
     Cached(Cached),
+    /// So many blocks are free, or only cached. It comes before the report of a step that has changed
+    /// that. Without it, the worker counts what its jobs hold.
+    Available(usize),
 }
 
 /// Changes to one of an engine's caches. Each is an array of slots, and a slot holds one block.
@@ -150,6 +155,8 @@ pub enum Event {
     /// Those of the next event's tokens.
     Logprobs(Vec<Logprob>),
     Tokens(Vec<TokenId>, Option<Finish>),
+    /// A stream has missed this step for want of a block. An engine that [pauses](super::Engine::can_pause) finds it one.
+    Starved,
     Rejected(String),
     Failed,
 }

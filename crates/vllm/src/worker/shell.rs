@@ -412,6 +412,7 @@ mod tests {
             takes_whole_prompts: false,
             waits_for_orders: false,
             prepares_prompts: false,
+            can_pause: true,
             pass_cost: Default::default(),
             step_cost: Default::default(),
             tier: Default::default(),

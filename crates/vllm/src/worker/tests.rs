@@ -52,6 +52,7 @@ fn engine(streams_max: usize) -> Engine {
         takes_whole_prompts: false,
         waits_for_orders: false,
         prepares_prompts: false,
+        can_pause: true,
         pass_cost: cost(1),
         step_cost: cost(10),
         tier: Tier::default(),
@@ -185,7 +186,7 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
     for step in 1..50 {
         worker.handle(ms(80 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
     }
-    assert_eq!((2..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 3);
+    assert_eq!((2..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 2);
 }
 
 /// The quickest of many steps, so that a busy machine does not count.

@@ -63,6 +63,9 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
         }
         Order::Advance(Job(job), tokens) => json!({"job": job, "advance": tokens}).to_string(),
         Order::Lend(tokens) => json!({"lend": tokens}).to_string(),
+        Order::Hold(ref jobs) => {
+            json!({"hold": Vec::from_iter(jobs.iter().map(|it| it.0))}).to_string()
+        }
         Order::Stop(Job(job)) => json!({"job": job, "stop": true}).to_string(),
         Order::HandOff(Job(job)) => json!({"job": job, "hand_off": true}).to_string(),
         Order::Schedule { promise, due_in } => {

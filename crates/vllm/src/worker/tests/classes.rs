@@ -45,6 +45,7 @@ fn a_pause_makes_vllm_look_neither_quicker_nor_slower() {
     (1..=3).for_each(|it| begin(&mut worker, it));
     assert!(is_admitted(&mut worker, stream(4, 0, 1, 1)));
     assert_eq!(paused_for(&mut worker, 4), [3]);
+    worker.handle(NOW, Job(4), Event::Tokens(vec![TokenId(7)], None));
     // A step of three streams takes 70 ms, as it did at start-up.
     for step in 1..=60 {
         for job in [1, 2, if step <= 50 { 4 } else { 3 }] {
