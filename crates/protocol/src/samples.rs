@@ -5,8 +5,8 @@ use std::num::NonZeroU64;
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
-use crate::BlockHash;
 use crate::ids::digest;
+use crate::{AdapterDigest, BlockHash};
 
 /// What began an answer. Nothing else may go on with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
@@ -15,6 +15,8 @@ pub struct Origin {
     pub prompt: PromptDigest,
     #[n(1)]
     pub engine: EngineDigest,
+    #[n(2)]
+    pub adapter: Option<AdapterDigest>,
 }
 
 /// A prompt whose chat template has read the clock. Only the same time gives it again.

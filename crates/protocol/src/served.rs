@@ -1,12 +1,13 @@
 //! What a worker says of the model that it serves, so that a gateway needs no settings for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
-use crate::text;
+use crate::{AdapterDigest, text};
 
 /// Whatever is left out is as the gateway's own flags say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Deserialize)]
@@ -25,6 +26,9 @@ pub struct ServedModel {
     /// The addresses of vLLMs that turn its requests into tokens.
     #[n(4)]
     pub renderers: Vec<String>,
+    /// The LoRA adapters that its engine has now, each with what clients call it.
+    #[n(5)]
+    pub adapters: Option<BTreeMap<AdapterDigest, String>>,
 }
 
 impl ServedModel {

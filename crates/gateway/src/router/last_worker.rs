@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{EngineDigest, Priority};
+use baton_protocol::{AdapterDigest, EngineDigest, Priority};
 use rustc_hash::FxHashSet;
 
 use super::choice::Choice;
@@ -28,11 +28,12 @@ impl Router {
         }
     }
 
-    /// At that time, for an answer that `engine` began, or else for a new one.
+    /// At that time, for an answer that `engine` began, or else for a new one. An adapter has a last worker of its own.
     pub(super) fn last_worker(
         &self,
         at: Duration,
         engine: Option<EngineDigest>,
+        adapter: Option<AdapterDigest>,
     ) -> Option<&Link<Worker>> {
         let is_lost = |it: &Link<Worker>| {
             it.is_draining || it.is_silent || it.node.is_lost_from.is_some_and(|from| from <= at)
@@ -40,7 +41,8 @@ impl Router {
         let mut left = self
             .links
             .iter()
-            .filter(|it| !is_lost(it) && (engine.is_none() || it.node.engine == engine));
+            .filter(|it| !is_lost(it) && (engine.is_none() || it.node.engine == engine))
+            .filter(|it| it.node.info.as_ref().is_none_or(|it| it.has_adapter(adapter)));
         let last = left.next().filter(|it| it.is_answering() && left.next().is_none())?;
         let is_able = last.is_elastic()
             && last.node.info.as_ref()?.capabilities.sends_to_itself == Some(true);

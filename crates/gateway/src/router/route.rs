@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::{Account, Class, EngineDigest, Location, NodeId, Priority, TtftObjective};
+use baton_protocol::{
+    Account, AdapterDigest, Class, EngineDigest, Location, NodeId, Priority, TtftObjective,
+};
 
 use super::affinity::Affinity;
 use super::worker::Work;
@@ -70,6 +72,8 @@ pub(crate) struct Demand {
     pub(crate) avoid: Option<Route>,
     /// The one that began its answer, if no other may go on with it.
     pub(crate) engine: Option<EngineDigest>,
+    /// Both of its workers must have it.
+    pub(crate) adapter: Option<AdapterDigest>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -80,6 +80,7 @@ pub(super) fn demand_of(conversation: u64) -> Demand {
         connection: None,
         avoid: None,
         engine: None,
+        adapter: None,
     }
 }
 

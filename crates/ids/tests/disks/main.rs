@@ -83,6 +83,7 @@ fn beginning() -> Beginning {
         origin: Some(Origin {
             prompt: PromptDigest::of("model", BlockHash([6; 16])),
             engine: minicbor::decode(b"\x48a digest").unwrap(),
+            adapter: None,
         }),
         rendered_at: NonZeroU64::new(8).map(LocalTime),
         bill: Some(b"a bill".into()),

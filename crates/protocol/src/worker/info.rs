@@ -5,7 +5,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
-use crate::{EngineDigest, ItlObjective, ServedModel, text};
+use crate::{AdapterDigest, EngineDigest, ItlObjective, ServedModel, text};
 
 /// What a worker is, and what it can do.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
@@ -47,6 +47,12 @@ impl WorkerInfo {
         let context = self.context_tokens().filter(|_| self.capabilities.pulls);
         let context = context.map(|it| it.saturating_sub(1).into());
         self.pool_tokens.min(context.unwrap_or(u64::MAX))
+    }
+
+    /// Whether it can serve a request that has that adapter, or none.
+    pub fn has_adapter(&self, adapter: Option<AdapterDigest>) -> bool {
+        let adapters = || self.served.as_ref()?.adapters.as_ref();
+        adapter.is_none_or(|it| adapters().is_some_and(|all| all.contains_key(&it)))
     }
 
     pub fn engine(&self) -> EngineDigest {

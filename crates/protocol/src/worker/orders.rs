@@ -9,8 +9,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId, RequestKey, Sampling,
-    StreamId, Tenant, TokenId, Weight, packed, text,
+    Account, Attachments, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId,
+    RequestKey, Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
 };
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -128,6 +128,8 @@ pub struct Prefill {
     pub omitted_tokens: Option<u32>,
     #[n(31)]
     pub limit: Option<FirstTokenLimit>,
+    #[n(90)]
+    pub attachments: Option<Box<Attachments>>,
 }
 
 impl Prefill {

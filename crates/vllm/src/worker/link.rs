@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Account, BlockHash, Finish, Logprob, Promise, RequestKey, Sampling, TokenId};
+use baton_protocol::{
+    Account, Attachments, BlockHash, Finish, Logprob, Promise, RequestKey, Sampling, TokenId,
+};
 use serde::Deserialize;
 
 /// One request in an engine.
@@ -14,6 +16,7 @@ use serde::Deserialize;
 pub struct Job(pub(super) u64);
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "an order is carried out at once, and never kept")]
 pub enum Order {
     Start(Job, Request),
     /// Lets a prompt compute its next chunk, of about this many tokens. Cached tokens do not count.
@@ -82,6 +85,7 @@ pub enum Request {
         is_spare: bool,
         /// Asks for [`Event::Scored`], with so many of the likeliest tokens at each place.
         scores: Option<u8>,
+        attachments: Option<Box<Attachments>>,
     },
     Decode {
         tokens: Vec<TokenId>,
@@ -176,6 +180,7 @@ impl Request {
             first_chunk: None,
             is_spare: false,
             scores: None,
+            attachments: None,
         }
     }
 

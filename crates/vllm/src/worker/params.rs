@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{BlockHash, Sampling, TokenId, mix};
+use baton_protocol::{Attachments, BlockHash, Sampling, TokenId, mix};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -16,6 +16,17 @@ fn set(object: &mut Object, name: &str, value: &impl Serialize) -> serde_json::R
     to_raw_value(value).map(|json| _ = object.insert(name.to_owned(), json))
 }
 
+/// `python/baton_kv/jobs.py` takes these out again, since vLLM's request has no such fields.
+fn attach(body: &mut Object, attachments: Option<&Attachments>) -> serde_json::Result<()> {
+    let Some(Attachments { adapter, images }) = attachments else { return Ok(()) };
+    set(body, "baton_adapter", &adapter.map(|it| it.0))?;
+    set(
+        body,
+        "baton_images",
+        &serde_json::from_str::<&RawValue>(images.as_deref().unwrap_or("[]"))?,
+    )
+}
+
 fn hex(bytes: [u8; 16]) -> String {
     format!("{:032x}", u128::from_be_bytes(bytes))
 }
@@ -26,7 +37,8 @@ impl Request {
     pub fn to_json(&self, layout: Option<&str>) -> serde_json::Result<(Box<RawValue>, &[TokenId])> {
         let (mut body, mut params) = (Object::new(), Object::new());
         let (tokens, salt) = match self {
-            Self::Prefill { tokens, blocks, holder, scores, .. } => {
+            Self::Prefill { tokens, blocks, holder, scores, attachments, .. } => {
+                attach(&mut body, attachments.as_deref())?;
                 set(&mut params, "max_tokens", &1)?;
                 set(&mut params, "temperature", &0)?;
                 set(&mut params, "prompt_logprobs", scores)?;
@@ -40,6 +52,7 @@ impl Request {
             }
             Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place } => {
                 body = serde_json::from_str(sampling.opaque.as_deref().unwrap_or("{}"))?;
+                attach(&mut body, sampling.attachments.as_deref())?;
                 let written = body.get("sampling_params").map_or("{}", |it| it.get());
                 params = serde_json::from_str(written)?;
                 set(&mut params, "max_tokens", max_tokens)?;

@@ -77,10 +77,11 @@ pub async fn attend(
     mut nic_started: impl FnMut(u32),
 ) -> io::Error {
     let (vllm, stages) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.stages));
+    let query = data_parallel_rank.map(|it| format!("?rank={it}")).unwrap_or_default();
     let mut has_served = false;
     loop {
         wait_for_health(&vllm, &driver).await;
-        let Some(met) = meet(&vllm, data_parallel_rank, &secret, stages).await else { continue };
+        let Some(met) = meet(&vllm, &query, &secret, stages).await else { continue };
         let (engine, socket, description) = match met {
             Ok(found) => found,
             Err(error) if !has_served && is_healthy(&vllm).await => return error,
@@ -103,6 +104,7 @@ pub async fn attend(
             }
             (shell.engine_pid, shell.sidecars) = (Some(description.pid), sidecars.clone());
             shell.callers.set_unreached_nic(unreached.clone());
+            shell.worker.set_adapters(description.adapters.clone());
             shell.worker.engine_found(engine);
         });
         tokio::select! {
@@ -110,6 +112,7 @@ pub async fn attend(
                 tracing::warn!(%error, "the link to vLLM's engine has ended");
             }
             () = follow(&driver, &sidecars, unreached, &mut nic_started) => {}
+            () = follow_adapters(&vllm, &query, &driver), if description.adapters.is_some() => {}
         }
         driver.with(WorkerShell::lose_engine);
     }
@@ -157,15 +160,25 @@ async fn follow(
     }
 }
 
+/// An operator may load and unload them at any time. Never returns.
+async fn follow_adapters(vllm: &Server, query: &str, driver: &Driver<WorkerShell>) {
+    let path = format!("/baton/adapters{query}");
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if let Ok(Ok(adapters)) = timeout(POLL_WAIT_MAX, client::get(vllm, &path)).await {
+            driver.with(|shell, _| shell.worker.set_adapters(adapters));
+        }
+    }
+}
+
 /// It takes as long as vLLM is healthy. One that is stopping may never answer, and waits for its callers to go.
 async fn meet(
     vllm: &Server,
-    data_parallel_rank: Option<u16>,
+    query: &str,
     secret: &Secret,
     stages: Stages,
 ) -> Option<io::Result<(Engine, Socket, Description)>> {
     let ask = async {
-        let query = data_parallel_rank.map(|it| format!("?rank={it}")).unwrap_or_default();
         let description: Description = client::get(vllm, &format!("/baton/engine{query}")).await?;
         let (engine, socket) = description.measure(vllm, secret, stages).await?;
         Ok((engine, socket, description))
@@ -493,7 +506,7 @@ mod tests {
             _ = copy(&mut call, &mut sink()).await;
         };
         let secret = Secret::new("");
-        let both = async { tokio::join!(meet(&vllm, None, &secret, PREFILL), stop) };
+        let both = async { tokio::join!(meet(&vllm, "", &secret, PREFILL), stop) };
         let (met, ()) = timeout(3 * POLL_WAIT_MAX, both).await.expect("each waited for the other");
         assert!(met.is_none());
     }

@@ -100,6 +100,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         limit: None,
         choice: None,
         scores: None,
+        attachments: None,
         destination: Destination::nowhere(),
     })
 }

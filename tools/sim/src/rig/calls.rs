@@ -54,6 +54,7 @@ pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
         weight: None,
         choice: None,
         scores: None,
+        attachments: None,
         prefers_hits: false,
         attempt: AttemptId(attempt),
         priority: Priority::New,

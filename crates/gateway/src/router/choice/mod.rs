@@ -296,8 +296,10 @@ impl<'a> Choice<'a> {
     fn usable(self, node: NodeId) -> Option<Candidate<'a>> {
         let link = self.links.get(node).filter(|link| link.is_answering() && !link.is_draining)?;
         let is_fit = self.is_last_resort || !link.node.is_corrupting(self.now);
-        let is_wanted =
-            |info: &&WorkerInfo| self.demand.engine.is_none_or(|it| it == info.engine());
+        let is_wanted = |info: &&WorkerInfo| {
+            self.demand.engine.is_none_or(|it| it == info.engine())
+                && info.has_adapter(self.demand.adapter)
+        };
         Some((link, link.node.info.as_ref().filter(|_| is_fit).filter(is_wanted)?))
     }
 

@@ -91,7 +91,13 @@ impl Decode {
     /// A pre-copy asks for one token, which is dropped. Its pages then stay in the engine's cache.
     fn request_for(&self, stream: &Stream, Pull { prompt, log, handle }: Pull) -> Request {
         let (sampling, logged) = match stream.is_pre_copy() {
-            true => (Sampling::default(), 0),
+            true => (
+                Sampling {
+                    attachments: stream.sampling.attachments.clone(),
+                    ..Sampling::default()
+                },
+                0,
+            ),
             false => (stream.sampling.clone(), log.len()),
         };
         Request::Decode {
