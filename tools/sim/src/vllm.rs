@@ -117,6 +117,8 @@ impl Vllm {
             layout: self.weights.to_string().into(),
             pool_tokens: 100_000,
             page_bytes: None,
+            is_measured: true,
+            cuts_anywhere: false,
             block_tokens: 16,
             streams_max: 256,
             takes_whole_prompts: false,
@@ -137,7 +139,7 @@ impl Vllm {
                 _ = self.jobs.entry(job).and_modify(|it| it.allowed += tokens)
             }
             Order::Stop(job) => _ = self.jobs.remove(&job),
-            Order::HandOff(job) => self.hand_offs.push(job),
+            Order::HandOff(job, _) => self.hand_offs.push(job),
         }
     }
 

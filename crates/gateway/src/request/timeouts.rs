@@ -19,7 +19,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
+/// A measured engine can say only that an attempt is not overdue. That excuses a late first token
 /// only where passes grow faster than the objective does.
 const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 
@@ -144,7 +144,7 @@ impl Request {
     pub(super) fn pass_due_in(&self, context: &Context, source: LinkId) -> Duration {
         let due_in = self.pages_due_in(context);
         let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN;
-        if is_long || !context.router.capabilities(source).pulls {
+        if is_long || !context.router.capabilities(source).is_measured() {
             return due_in;
         }
         let due_at = self.details.deadlines.safe_pass_due_at(context.objective);
@@ -218,7 +218,7 @@ impl Request {
             due_in: fails_at.saturating_sub(context.awake + context.router.delivery.margin()),
             may_overrun: self.details.retries.faults() == 0
                 && source.may_overrun
-                && (is_long || !source.pulls),
+                && (is_long || !source.is_measured()),
             may_give_way: (self.class.is_batch()
                 && self.answer.position() >= GIVES_WAY_FROM_TOKENS)
                 .then_some(true),

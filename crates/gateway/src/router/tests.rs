@@ -54,6 +54,7 @@ pub(super) fn welcome(pulls: bool) -> Reply {
         itl_objective: Default::default(),
         capabilities: Capabilities {
             pulls,
+            is_measured: Some(pulls),
             is_elastic: true,
             sends_to_itself: Some(true),
             caches_answers: true,

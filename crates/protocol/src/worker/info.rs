@@ -44,7 +44,7 @@ impl WorkerInfo {
     /// The most that one request can have in its pages, which never hold an answer's last token.
     /// Only a real engine has a context of its own: the fake model's is kept by gateways.
     pub fn request_tokens_max(&self) -> u64 {
-        let context = self.context_tokens().filter(|_| self.capabilities.pulls);
+        let context = self.context_tokens().filter(|_| self.capabilities.is_measured());
         let context = context.map(|it| it.saturating_sub(1).into());
         self.pool_tokens.min(context.unwrap_or(u64::MAX))
     }
@@ -74,7 +74,7 @@ impl WorkerInfo {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Deserialize)]
 pub struct Capabilities {
-    /// It takes [`crate::Call::Migrate`].
+    /// It takes [`crate::Call::Migrate`] or, if it pulls, a hand-off of any [`crate::Sequence`].
     #[n(0)]
     pub migrates: bool,
     /// It takes [`crate::Call::Detach`].
@@ -113,9 +113,16 @@ pub struct Capabilities {
     /// It takes [`crate::Call::HandOff`], and pulls for a [`crate::Reserve`] of no tokens.
     #[n(81)]
     pub hands_off: Option<bool>,
+    /// Its engine's costs are only estimates, and so is its word that an attempt is making progress.
+    #[n(82)]
+    pub is_measured: Option<bool>,
 }
 
 impl Capabilities {
+    pub fn is_measured(self) -> bool {
+        self.is_measured == Some(true)
+    }
+
     /// Whether a running stream can leave it with its pages.
     pub fn moves_streams(self) -> bool {
         self.migrates || self.hands_off == Some(true)

@@ -12,8 +12,8 @@ pub use self::calls::Call;
 pub use self::info::{Capabilities, WorkerInfo};
 pub use self::load::{BatchLoad, Load};
 pub use self::orders::{
-    Destination, Detach, FirstTokenLimit, Migrate, Prefill, Priority, Promise, Reserve, Standing,
-    Urgency,
+    Destination, Detach, FirstTokenLimit, Migrate, Prefill, Priority, Promise, Reserve, Sequence,
+    Standing, Urgency,
 };
 pub use self::replies::{Failure, Location, ParkedLog, Refusal, Reply, Run, Step, Suspect};
 

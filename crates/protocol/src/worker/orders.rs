@@ -186,6 +186,19 @@ pub struct Migrate {
     pub destination: Destination,
 }
 
+/// The start of a stream, whose pages are to go to another worker.
+#[derive(Clone, Debug, Encode, Decode, Deserialize)]
+pub struct Sequence {
+    #[n(0)]
+    pub tokens: u32,
+    /// The last may be partial.
+    #[serde(with = "packed")]
+    #[cbor(n(1), with = "packed")]
+    pub blocks: Vec<BlockHash>,
+    #[n(2)]
+    pub urgency: Urgency,
+}
+
 /// Where the pages of a [`Migrate`] stand on the sender's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
 pub enum Urgency {

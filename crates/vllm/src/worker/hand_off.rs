@@ -1,6 +1,6 @@
 //! A running stream whose pages are to be pulled by another worker. It keeps stepping meanwhile.
 
-use baton_protocol::{Owner, Refusal, Reply};
+use baton_protocol::{Owner, Refusal, Reply, Sequence};
 
 use super::{Action, Cut, Job, Order, Outbox};
 
@@ -17,7 +17,7 @@ pub(super) enum HandOff {
 impl HandOff {
     pub(super) fn order(&mut self, owner: Owner, job: Job, outbox: &mut Outbox) {
         *self = Self::Ordered(owner);
-        outbox.actions.push_back(Action::Order(Order::HandOff(job)));
+        outbox.actions.push_back(Action::Order(Order::HandOff(job, None)));
     }
 
     pub(super) fn handle(&mut self, cut: Option<Cut>, outbox: &mut Outbox) {
@@ -37,5 +37,37 @@ impl HandOff {
                 .reply(*caller, Reply::HandedOff { attempt: *attempt, handle: cut.handle.clone() });
             *self = Self::None;
         }
+    }
+}
+
+/// The hand-offs whose sequences a gateway has named. It has their tokens, so they wait only for the engine.
+#[derive(Default)]
+pub(super) struct NamedCuts {
+    /// Oldest first, each with the attempt that is to pull the pages.
+    ordered: Vec<(Job, Owner)>,
+}
+
+impl NamedCuts {
+    pub(super) fn order(
+        &mut self,
+        owner: Owner,
+        job: Job,
+        sequence: Sequence,
+        outbox: &mut Outbox,
+    ) {
+        self.ordered.push((job, owner));
+        outbox.actions.push_back(Action::Order(Order::HandOff(job, Some(sequence))));
+    }
+
+    /// False if it is none of these.
+    pub(super) fn handle(&mut self, job: Job, cut: &Option<Cut>, outbox: &mut Outbox) -> bool {
+        let Some(place) = self.ordered.iter().position(|it| it.0 == job) else { return false };
+        let (_, Owner { caller, attempt }) = self.ordered.remove(place);
+        let reply = match cut {
+            Some(cut) => Reply::HandedOff { attempt, handle: cut.handle.clone() },
+            None => Reply::Refused { attempt, refusal: Refusal::Gone },
+        };
+        outbox.reply(caller, reply);
+        true
     }
 }

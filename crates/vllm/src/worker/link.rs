@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
-    Account, Attachments, BlockHash, Finish, Logprob, Promise, RequestKey, Sampling, TokenId,
+    Account, Attachments, BlockHash, Finish, Logprob, Promise, RequestKey, Sampling, Sequence,
+    TokenId,
 };
 use serde::Deserialize;
 
@@ -26,8 +27,9 @@ pub enum Order {
     /// From now on, steps leave out these streams, and no others. They keep their blocks.
     Hold(Vec<Job>),
     Stop(Job),
-    /// Stages a running stream's pages. It goes on, and [`Event::HandedOff`] follows.
-    HandOff(Job),
+    /// Stages a running stream's pages. It goes on, and one [`Event::HandedOff`] follows. An engine that
+    /// cuts anywhere is told exactly what to stage, and is asked for stopped streams too.
+    HandOff(Job, Option<Sequence>),
     /// Says how soon the pages of an [`Event::Staging`] should have left. With no time, they go last.
     Schedule {
         promise: Promise,

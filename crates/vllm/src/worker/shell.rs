@@ -419,6 +419,8 @@ mod tests {
             pool_tokens: 1,
             context_tokens: 1,
             page_bytes: None,
+            is_measured: true,
+            cuts_anywhere: false,
             block_tokens: 1,
             footprint: Default::default(),
             streams_max: 1,

@@ -46,6 +46,8 @@ fn engine(streams_max: usize) -> Engine {
         pool_tokens: POOL_TOKENS.into(),
         context_tokens: POOL_TOKENS,
         page_bytes: None,
+        is_measured: true,
+        cuts_anywhere: false,
         block_tokens: 10,
         footprint: Footprint::default(),
         streams_max,

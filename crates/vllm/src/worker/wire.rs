@@ -67,7 +67,7 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
             json!({"hold": Vec::from_iter(jobs.iter().map(|it| it.0))}).to_string()
         }
         Order::Stop(Job(job)) => json!({"job": job, "stop": true}).to_string(),
-        Order::HandOff(Job(job)) => json!({"job": job, "hand_off": true}).to_string(),
+        Order::HandOff(Job(job), _) => json!({"job": job, "hand_off": true}).to_string(),
         Order::Schedule { promise, due_in } => {
             let due_in_ms = due_in.map(|it| u32::try_from(it.as_millis()).unwrap_or(u32::MAX));
             json!({"promise": promise, "due_in_ms": due_in_ms}).to_string()

@@ -3,7 +3,7 @@
 use super::shares::stream;
 use super::*;
 
-const HAND_OFF: Call = Call::HandOff { attempt: AttemptId(9), from: AttemptId(1) };
+const HAND_OFF: Call = Call::HandOff { attempt: AttemptId(9), from: AttemptId(1), sequence: None };
 
 /// Its sidecar's pool is as large as its engine's.
 fn decode(streams_max: usize) -> Worker {
@@ -126,7 +126,7 @@ fn a_suspect_begins_beside_no_early_pull() {
 fn a_hand_off_is_answered_behind_the_token_that_follows_its_cut() {
     let cut = |tokens| Event::HandedOff(Some(Cut { tokens, handle: "{}".into() }));
     let mut worker = streaming();
-    assert_eq!(after(&mut worker, HAND_OFF), ["HandOff(Job(1))"]);
+    assert_eq!(after(&mut worker, HAND_OFF), ["HandOff(Job(1), None)"]);
     assert_eq!(on(&mut worker, 1, cut(1)), ["HandedOff"]);
     after(&mut worker, HAND_OFF);
     assert!(on(&mut worker, 1, cut(2)).is_empty());
