@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! waiting ── its next pages are here ──▶ sending ── the last has left ──▶ sent
-//!    └───── its next page is neither here, being staged, nor promised ─────▶ gone
+//!    └───── its next page is neither here, being staged or loaded, nor promised ─────▶ gone
 //! ```
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::{BlockHash, Destination, Promise, Refusal, Reply};
-use baton_transfer::{Cache, Outbox, Outgoing, Owner};
+use baton_transfer::{Cache, HostTier, Outbox, Outgoing, Owner};
 use baton_transport::Memory;
 use baton_transport::send::{Event, TransferId};
 
@@ -105,7 +105,7 @@ impl Asks {
         &mut self,
         now: Duration,
         source: &Source,
-        cache: &mut Cache<impl Memory>,
+        (cache, host): (&mut Cache<impl Memory>, &mut HostTier),
         outgoing: &mut Outgoing,
         outbox: &mut Outbox,
     ) {
@@ -115,8 +115,11 @@ impl Asks {
             let count = pins.pages().len();
             ask.advanced_at = if count > 0 { now } else { ask.advanced_at };
             let is_pending = ask.promise.is_some_and(|it| self.promises.is_pending(it));
-            let will_come =
-                |name| now < ask.advanced_at + WAIT_MAX && (is_pending || source.is_staging(name));
+            let mut is_loading = || load(now, ask.owner, &ask.names[count..], cache, host);
+            let will_come = |name| {
+                now < ask.advanced_at + WAIT_MAX
+                    && (is_pending || source.is_staging(name) || is_loading())
+            };
             let is_gone = !ask.names.get(count).is_none_or(will_come);
             if is_gone || (outgoing.is_full() && !self.sending.contains_key(&ask.owner)) {
                 cache.pool.release(pins);
@@ -159,9 +162,32 @@ impl Asks {
         pages
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub(crate) fn wake_at(&self) -> Option<Duration> {
         self.waiting.iter().map(|ask| ask.advanced_at + WAIT_MAX).min()
     }
+}
+
+/// Whether an ask's next pages are coming from host memory. Begins that load, if it can.
+fn load(
+    now: Duration,
+    owner: Owner,
+    names: &[BlockHash],
+    cache: &mut Cache<impl Memory>,
+    host: &mut HostTier,
+) -> bool {
+    if host.pages_found_for(owner) == 0 {
+        let mut found = host.find(names, cache);
+        found.truncate(cache.pool.available());
+        if found.pages() == 0 {
+            return false;
+        }
+        host.load(now, owner, (names, found), cache);
+    }
+    true
 }
 
 fn refuse(Owner { caller, attempt }: Owner, refusal: Refusal, outbox: &mut Outbox) {

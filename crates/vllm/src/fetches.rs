@@ -39,6 +39,9 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 /// within this, which doubles each time, in case the pages are only slow.
 const LEASE_AFTER_SENT: Duration = Duration::from_secs(4);
 
+/// A link that no fetch has used for this long is closed, or a large fleet would have one for every pair.
+const IDLE_MAX: Duration = Duration::from_secs(120);
+
 /// Progress counts only after this, or a busy worker would never give a stream up.
 const SLOW_AFTER: Duration = Duration::from_millis(500);
 
@@ -52,10 +55,15 @@ pub(crate) struct Fetches {
     /// Pages have arrived from another sidecar, and from this one.
     pub(crate) has_fetched: bool,
     pub(crate) has_fetched_own: bool,
+    /// They come from gateways, and may be host names.
+    pub(crate) trusts_sources: bool,
     /// This sidecar's address, once it has fetched from itself.
-    own_address: Option<SocketAddr>,
+    own_address: Option<Arc<str>>,
     layout: Arc<str>,
-    peers: BTreeMap<SocketAddr, Peer>,
+    peers: BTreeMap<Arc<str>, Peer>,
+    /// When each link was last used, and when to look for idle ones.
+    used_at: BTreeMap<Arc<str>, Duration>,
+    sweep_at: Duration,
     waiting: BTreeMap<Id, Fetch>,
     open: BTreeMap<AttemptId, (Id, Fetch)>,
     held: BTreeMap<Id, Live>,
@@ -71,8 +79,10 @@ enum Peer {
 }
 
 struct Fetch {
-    source: SocketAddr,
+    source: Arc<str>,
     names: Vec<BlockHash>,
+    /// Of its last page.
+    empty_slots: usize,
     extent: Extent,
     began_at: Duration,
     /// Set when a transfer has broken.
@@ -126,9 +136,12 @@ impl Fetches {
             slow_reports: 0,
             has_fetched: false,
             has_fetched_own: false,
+            trusts_sources: false,
             own_address: None,
             layout,
             peers: BTreeMap::new(),
+            used_at: BTreeMap::new(),
+            sweep_at: Duration::ZERO,
             waiting: BTreeMap::new(),
             open: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -143,14 +156,14 @@ impl Fetches {
         now: Duration,
         id: Id,
         source: &str,
-        names: Vec<BlockHash>,
+        (names, empty_slots): (Vec<BlockHash>, usize),
         extent: Extent,
     ) {
         assert!(!names.is_empty(), "the connector fetched nothing");
-        if let Ok(source) = source.parse() {
-            let lease_after_sent = LEASE_AFTER_SENT;
+        if self.trusts_sources || source.parse::<SocketAddr>().is_ok() {
+            let (source, began_at, lease_after_sent) = (source.into(), now, LEASE_AFTER_SENT);
             let fetch =
-                Fetch { source, names, extent, began_at: now, retry_at: None, lease_after_sent };
+                Fetch { source, names, empty_slots, extent, began_at, retry_at: None, lease_after_sent };
             self.waiting.insert(id, fetch);
             return;
         }
@@ -182,13 +195,14 @@ impl Fetches {
         {
             let (blocks, promise) = (names.clone(), *promise);
             let call = Call::SendPages { attempt, blocks, destination, promise };
-            self.actions.push_back(Action::Call(*source, call));
+            self.actions.push_back(Action::Call(source.clone(), call));
         }
     }
 
     /// That attempt's source has turned out to be this very sidecar.
     pub(crate) fn asked_itself(&mut self, attempt: AttemptId) {
-        self.own_address = self.open.get(&attempt).map(|(_, it)| it.source).or(self.own_address);
+        let source = self.open.get(&attempt).map(|(_, it)| it.source.clone());
+        self.own_address = source.or(self.own_address.take());
     }
 
     /// More of an attempt's pages have arrived, or have been checked.
@@ -201,13 +215,13 @@ impl Fetches {
     pub(crate) fn reply(
         &mut self,
         now: Duration,
-        from: SocketAddr,
+        from: &str,
         reply: Reply,
         incoming: &mut Incoming,
     ) {
         match reply {
             Reply::Welcome(info) => {
-                self.peers.insert(from, Peer::Welcomed { layout: info.layout });
+                self.peers.insert(from.into(), Peer::Welcomed { layout: info.layout });
             }
             Reply::Counted { attempt, pages } => {
                 let asked =
@@ -249,24 +263,24 @@ impl Fetches {
     }
 
     /// The link has broken, or was never made.
-    pub(crate) fn link_lost(&mut self, now: Duration, peer: SocketAddr, error: &str) {
-        if let Some(Peer::Dialled) = self.peers.remove(&peer) {
+    pub(crate) fn link_lost(&mut self, now: Duration, peer: &str, error: &str) {
+        if let Some(Peer::Dialled) = self.peers.remove(peer) {
             let advice = format!(
                 "{error}: check that prefill is running, that its `host` can be reached from \
                  here, and that both have the same BATON_SECRET"
             );
             for (id, fetch) in
-                Vec::from_iter(self.waiting.extract_if(.., |_, it| it.source == peer))
+                Vec::from_iter(self.waiting.extract_if(.., |_, it| *it.source == *peer))
             {
                 self.fail(id, &fetch, Outcome::Unreachable, &advice);
             }
         }
         for fetch in self.waiting.values_mut() {
-            if fetch.source == peer && matches!(fetch.extent, Extent::Asked(_)) {
+            if *fetch.source == *peer && matches!(fetch.extent, Extent::Asked(_)) {
                 fetch.extent = Extent::Unknown;
             }
         }
-        let open = self.open.iter().filter(|(_, (_, fetch))| fetch.source == peer);
+        let open = self.open.iter().filter(|(_, (_, fetch))| *fetch.source == *peer);
         for attempt in Vec::from_iter(open.map(|(&attempt, _)| attempt)) {
             self.retry(now, attempt);
         }
@@ -283,8 +297,9 @@ impl Fetches {
                 let Some((id, Fetch { source, .. })) = self.open.remove(&owner.attempt) else {
                     return pool.release(pins);
                 };
-                self.has_fetched |= self.own_address != Some(source);
-                self.has_fetched_own |= self.own_address == Some(source);
+                let is_own = self.own_address == Some(source);
+                self.has_fetched |= !is_own;
+                self.has_fetched_own |= is_own;
                 let pages = pins.pages().iter().map(|page| Some(page.id)).collect();
                 self.held.insert(id, pins);
                 self.outcomes[Outcome::Arrived as usize] += 1;
@@ -320,14 +335,14 @@ impl Fetches {
                 self.fail(id, &fetch, outcome, &advice);
                 continue;
             }
-            let is_due = fetch.retry_at.is_none_or(|at| at <= now) && self.link(fetch.source);
+            let is_due = fetch.retry_at.is_none_or(|at| at <= now) && self.link(now, &fetch.source);
             if is_due && fetch.extent == Extent::Unknown {
                 self.attempts += 1;
                 let (attempt, mut blocks) = (AttemptId(self.attempts), fetch.names.clone());
                 blocks.truncate(pool.available());
                 fetch.extent = Extent::Asked(attempt);
                 let call = Call::CountPages { attempt, blocks };
-                self.actions.push_back(Action::Call(fetch.source, call));
+                self.actions.push_back(Action::Call(fetch.source.clone(), call));
             }
             let is_due = is_due && matches!(fetch.extent, Extent::All(_));
             // A long prompt is not overtaken by short ones for ever.
@@ -338,8 +353,8 @@ impl Fetches {
             }
             self.attempts += 1;
             let owner = Owner { caller: ENGINE, attempt: AttemptId(self.attempts) };
-            let (source, blocks) = (member_at(fetch.source).id(), fetch.names.clone());
-            let slots = blocks.len() * SLOTS;
+            let (source, blocks) = (member_at(&fetch.source).id(), fetch.names.clone());
+            let slots = blocks.len() * SLOTS - fetch.empty_slots;
             incoming.open(
                 now,
                 Expected {
@@ -355,13 +370,17 @@ impl Fetches {
             );
             self.open.insert(owner.attempt, (id, fetch));
         }
+        if now >= self.sweep_at {
+            self.close_idle_links(now);
+        }
     }
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {
         let wake_at = |fetch: &Fetch| {
             fetch.retry_at.filter(|&at| at > self.advanced_at).unwrap_or(fetch.began_at + WAIT_MAX)
         };
-        self.waiting.values().map(wake_at).min()
+        let sweep_at = (!self.used_at.is_empty()).then_some(self.sweep_at);
+        self.waiting.values().map(wake_at).chain(sweep_at).min()
     }
 
     /// Why a waiting fetch will get no ticket, if it will not.
@@ -392,12 +411,22 @@ impl Fetches {
     }
 
     /// Whether there is a link to that sidecar. Dials it if need be.
-    fn link(&mut self, address: SocketAddr) -> bool {
-        let peer = self.peers.entry(address).or_insert_with(|| {
-            self.actions.push_back(Action::Dial(address));
+    fn link(&mut self, now: Duration, address: &Arc<str>) -> bool {
+        self.used_at.insert(address.clone(), now);
+        let peer = self.peers.entry(address.clone()).or_insert_with(|| {
+            self.actions.push_back(Action::Dial(address.clone()));
             Peer::Dialled
         });
         matches!(peer, Peer::Welcomed { .. })
+    }
+
+    fn close_idle_links(&mut self, now: Duration) {
+        self.sweep_at = now + IDLE_MAX / 2;
+        let is_open = |peer: &Arc<str>| self.open.values().any(|(_, it)| it.source == *peer);
+        let is_idle = |peer: &_, at: &mut Duration| now > *at + IDLE_MAX && !is_open(peer);
+        for (peer, _) in self.used_at.extract_if(.., is_idle) {
+            self.actions.extend(self.peers.remove(&peer).map(|_| Action::HangUp(peer)));
+        }
     }
 
     fn retry(&mut self, now: Duration, attempt: AttemptId) {
@@ -416,7 +445,7 @@ impl Fetches {
     fn abandon(&mut self, attempt: AttemptId) -> Option<(Id, Fetch)> {
         let (id, fetch) = self.open.remove(&attempt)?;
         self.abandoned.insert(attempt);
-        self.actions.push_back(Action::Call(fetch.source, Call::Abort(attempt)));
+        self.actions.push_back(Action::Call(fetch.source.clone(), Call::Abort(attempt)));
         Some((id, fetch))
     }
 

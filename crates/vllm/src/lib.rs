@@ -19,6 +19,7 @@ mod asks;
 mod claims;
 pub mod engine;
 mod fetches;
+pub mod peers;
 mod prefixes;
 mod promises;
 pub mod shell;
@@ -26,6 +27,7 @@ mod sidecar;
 mod source;
 pub mod worker;
 
-pub use action::Action;
+pub use action::{Action, member_at};
 pub use claims::{Claim, Size};
+pub use prefixes::{Rest, Wanted};
 pub use sidecar::{LinkLoad, Settings, Sidecar, sealed_bytes};

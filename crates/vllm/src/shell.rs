@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply};
-use baton_runtime::{Driver, Link, Metrics, Purpose, Secret, Shell, admin::Admin, net};
+use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use baton_transfer::devices::{Devices, Event, Host, Supervisor};
 use baton_transport::process::Setup;
 use baton_transport::{Encryption, FenceKind, SharedMemory, rdma};
-use rustc_hash::FxHashMap;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -22,6 +21,7 @@ use tokio::time::timeout;
 
 use crate::action::{Action, member_at};
 use crate::engine::{Answer, Hello};
+use crate::peers::{Dialler, Peers};
 use crate::sidecar::{Settings, Sidecar, sealed_bytes};
 
 /// Pages are sealed, sent and checked on other threads, so a busy sidecar still says that it is alive.
@@ -51,10 +51,9 @@ pub struct SidecarShell {
     sidecar: Sidecar<SharedMemory>,
     devices: Devices,
     callers: Callers,
-    links: FxHashMap<SocketAddr, Link>,
+    peers: Peers,
     answers: mpsc::Sender<Answer>,
     me: Member,
-    secret: Secret,
     allow_faults: bool,
     restarts: u64,
 }
@@ -94,10 +93,9 @@ pub fn start(
         sidecar,
         devices,
         callers: Callers::default(),
-        links: FxHashMap::default(),
+        peers: Peers::new(secret),
         answers: sender,
-        me: member_at(address),
-        secret,
+        me: member_at(&address.to_string()),
         allow_faults,
         restarts,
     })?;
@@ -164,41 +162,13 @@ impl SidecarShell {
                 let is_full = self.answers.try_send(answer).is_err() && !self.answers.is_closed();
                 assert!(!is_full, "the connector gives orders, and reads no answers");
             }
-            Action::Dial(peer) => self.dial(peer, driver.clone()),
-            Action::Call(peer, call) => self.call_peer(peer, &call),
+            Action::Dial(peer) => {
+                self.peers.dial(peer.clone(), driver.clone());
+                self.peers.call(&peer, &Call::Hello(self.me.id()), &mut self.callers);
+            }
+            Action::Call(peer, call) => self.peers.call(&peer, &call, &mut self.callers),
+            Action::HangUp(peer) => self.peers.hang_up(&peer),
         }
-    }
-
-    fn call_peer(&mut self, peer: SocketAddr, call: &Call) {
-        if let Some(link) = self.links.get(&peer) {
-            self.callers.sent.add_call(call);
-            link.send(call);
-        }
-    }
-
-    fn dial(&mut self, peer: SocketAddr, driver: Driver<Self>) {
-        let ((link, pump), secret, member) = (Link::new(), self.secret.clone(), member_at(peer));
-        self.links.insert(peer, link);
-        self.call_peer(peer, &Call::Hello(self.me.id()));
-        tokio::spawn(async move {
-            let deliver = |replies: Vec<Reply>| {
-                driver.with(|shell, now| {
-                    for reply in replies {
-                        shell.callers.received.add_reply(&reply);
-                        shell.sidecar.reply(now, peer, reply);
-                    }
-                });
-            };
-            let error =
-                match net::dial(&member.address, &secret, Purpose::Calls(member.id().0)).await {
-                    Ok(connection) => pump.run(connection, deliver).await,
-                    Err(error) => error,
-                };
-            driver.with(|shell, now| {
-                shell.links.remove(&peer);
-                shell.sidecar.link_lost(now, peer, &error.to_string());
-            });
-        });
     }
 
     /// False if the NIC had nothing to say.
@@ -251,10 +221,24 @@ impl Callee for SidecarShell {
     }
 }
 
+impl Dialler for SidecarShell {
+    fn peers(&mut self) -> &mut Peers {
+        &mut self.peers
+    }
+
+    fn reply(&mut self, now: Duration, from: &str, reply: Reply) {
+        self.sidecar.reply(now, from, reply);
+    }
+
+    fn link_lost(&mut self, now: Duration, peer: &str, error: &str) {
+        self.sidecar.link_lost(now, peer, error);
+    }
+}
+
 impl Admin for SidecarShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         self.sidecar.metrics(now, metrics);
-        self.callers.metrics(self.links.len() + self.devices.connections(), metrics);
+        self.callers.metrics(self.peers.count() + self.devices.connections(), metrics);
         metrics.counter("agent_restarts", "Sidecars that this rank has replaced", self.restarts);
     }
 

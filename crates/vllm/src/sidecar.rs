@@ -1,16 +1,15 @@
 //! A sidecar's inputs and outputs. It routes each order, call and event to the part that it concerns.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_pool::{Incarnation, Pool};
+use baton_pool::{Incarnation, Live, Pool};
 use baton_protocol::{Call, CallerId, Promise, Reply, WorkerInfo};
 use baton_runtime::Metrics;
 use baton_transfer::devices::Event;
 use baton_transfer::{
-    self as transfer, Cache, Incoming, Outbox, Outgoing, Owner, Purpose, SEAL_BYTES, SLOTS,
+    self as transfer, Cache, HostTier, Incoming, Outbox, Outgoing, Owner, Purpose, SEAL_BYTES, SLOTS,
     Sabotage,
 };
 use baton_transport::Memory;
@@ -20,9 +19,9 @@ use serde_json::{Value, json};
 
 use crate::action::Action;
 use crate::asks::{Ask, Asks};
-use crate::engine::{Answer, Id, Order};
+use crate::engine::{Answer, Holder, Id, Order};
 use crate::fetches::{ENGINE, Extent, Fetches, Outcome};
-use crate::prefixes::{Prefixes, Rest};
+use crate::prefixes::{LOADER, Prefixes, Rest, Wanted};
 use crate::source::Source;
 
 /// The size of a page that holds one of the engine's blocks, together with its seal.
@@ -57,7 +56,11 @@ pub struct Sidecar<M> {
     layout: Arc<str>,
     page_bytes: usize,
     nic_address: Arc<str>,
-    cache: Cache<M>,
+    /// An engine that works [in place](Sidecar::in_place) has its KV memory here.
+    pub cache: Cache<M>,
+    pub host: HostTier,
+    /// How many of such an engine's jobs have filled their pages.
+    pub fills_done: u64,
     incoming: Incoming,
     outgoing: Outgoing,
     source: Source,
@@ -79,6 +82,8 @@ impl<M: Memory> Sidecar<M> {
         Self {
             page_bytes: memory.page_bytes(),
             cache: Cache::new(pool, memory, sabotage),
+            host: HostTier::default(),
+            fills_done: 0,
             incoming: Incoming::new(nic_address.clone(), keys, sabotage),
             outgoing: Outgoing::new(sabotage),
             source: Source::new(sabotage),
@@ -90,6 +95,31 @@ impl<M: Memory> Sidecar<M> {
             layout,
             nic_address,
         }
+    }
+
+    /// For an engine in this process, which computes in the pool itself, and checks each page as it reads
+    /// it. The idle cache may add `cache_pages` to the memory that requests use.
+    pub fn in_place(mut self, cache_pages: usize) -> Self {
+        let pool = Pool::new(self.pool().incarnation(), self.pool().size() as u32);
+        self.cache.pool = pool.with_cache_budget(cache_pages);
+        self.cache.pool.follow_cache();
+        self.source = Source::new(Sabotage::default());
+        (self.fetches.trusts_sources, self.prefixes.engine_checks) = (true, true);
+        self
+    }
+
+    /// Brings a sequence's pages into the pool. The answer is as for [`Order::Search`] or [`Order::Complete`].
+    pub fn gather(&mut self, now: Duration, id: Id, wanted: Wanted) {
+        self.prefixes.begin(now, id, wanted, (&mut self.cache, &mut self.host), &mut self.outbox);
+        self.settle(now);
+    }
+
+    /// Ends a [`Sidecar::gather`], and hands over its pins. They are its pages only if it was answered so.
+    pub fn take(&mut self, now: Duration, id: Id) -> Live {
+        let mut pins = self.prefixes.release(id, &mut self.cache.pool, &mut self.host);
+        pins.append(self.fetches.release(id));
+        self.settle(now);
+        pins
     }
 
     pub fn order(&mut self, now: Duration, order: Order) {
@@ -106,15 +136,17 @@ impl<M: Memory> Sidecar<M> {
             }
             Order::End { promise } => self.asks.end_promise(promise),
             Order::Fetch { id, names, source, promise } => {
-                self.fetches.begin(now, id, &source, names, Extent::All(promise))
+                self.fetches.begin(now, id, &source, (names, 0), Extent::All(promise))
             }
             Order::Search { id, names, holder } => {
-                let rest = holder.map_or(Rest::Computed, Rest::Hinted);
-                self.prefixes.begin(id, names, rest, &mut self.cache, &mut self.outbox);
+                let rest = holder.map_or(Rest::Computed, |Holder { address, wait_ms }| {
+                    Rest::Hinted(address.into(), Duration::from_millis(wait_ms.into()))
+                });
+                return self.gather(now, id, Wanted::whole(names, rest));
             }
             Order::Complete { id, names, source, promise } => {
-                let rest = Rest::Staged(source, promise);
-                self.prefixes.begin(id, names, rest, &mut self.cache, &mut self.outbox);
+                let rest = Rest::Staged(source.into(), promise);
+                return self.gather(now, id, Wanted::whole(names, rest));
             }
             Order::Probe { id, names } => {
                 let pages = names.iter().map(|&it| Some(self.cache.find(it)?.id)).collect();
@@ -130,7 +162,8 @@ impl<M: Memory> Sidecar<M> {
                     pins.pages().iter().for_each(|&page| self.cache.pool.discard(page));
                 }
                 self.cache.pool.release(pins);
-                self.cache.pool.release(self.prefixes.release(id));
+                let found = self.prefixes.release(id, &mut self.cache.pool, &mut self.host);
+                self.cache.pool.release(found);
                 self.source.unstage(id, &mut self.cache);
             }
         }
@@ -140,7 +173,7 @@ impl<M: Memory> Sidecar<M> {
     /// From a sidecar that has dialled this one.
     pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match call {
-            Call::Hello(_) => self.outbox.reply(caller, Reply::Welcome(self.info())),
+            Call::Hello(_) | Call::HelloFromSidecar => self.outbox.reply(caller, Reply::Welcome(self.info())),
             Call::SendPages { attempt, blocks: names, destination, promise } => {
                 if destination.nic == self.nic_address {
                     self.fetches.asked_itself(attempt);
@@ -150,7 +183,7 @@ impl<M: Memory> Sidecar<M> {
                 self.asks.add(ask, &mut self.outbox);
             }
             Call::CountPages { attempt, blocks: names } => {
-                let pages = self.source.count(&names, &self.cache);
+                let pages = self.source.count(&names, &self.cache, &self.host);
                 self.outbox.reply(caller, Reply::Counted { attempt, pages });
             }
             Call::Abort(attempt) => self.cancel(|owner| owner == Owner { caller, attempt }),
@@ -165,12 +198,12 @@ impl<M: Memory> Sidecar<M> {
     }
 
     /// From a sidecar that this one has dialled.
-    pub fn reply(&mut self, now: Duration, from: SocketAddr, reply: Reply) {
+    pub fn reply(&mut self, now: Duration, from: &str, reply: Reply) {
         self.fetches.reply(now, from, reply, &mut self.incoming);
         self.settle(now);
     }
 
-    pub fn link_lost(&mut self, now: Duration, peer: SocketAddr, error: &str) {
+    pub fn link_lost(&mut self, now: Duration, peer: &str, error: &str) {
         self.fetches.link_lost(now, peer, error);
         self.settle(now);
     }
@@ -186,10 +219,8 @@ impl<M: Memory> Sidecar<M> {
                 (Purpose::Reuse(id), verdict) => {
                     self.prefixes.checked(Id(id), verdict.is_ok(), cache)
                 }
-                (Purpose::Pass, _) => unreachable!("the engine runs the passes"),
-                (Purpose::Move(_), _) => {
-                    unreachable!("its pool is host memory, with no tier below")
-                }
+                (Purpose::Pass, _) => self.fills_done += 1,
+                (Purpose::Move(direction), verdict) => self.host.copied(direction, verdict),
             },
             Event::Send(event) => {
                 self.asks.follow(&event, outgoing);
@@ -212,6 +243,7 @@ impl<M: Memory> Sidecar<M> {
             self.fetches.wake_at(),
             self.prefixes.wake_at(),
             self.asks.wake_at(),
+            self.host.wake_at(),
         ];
         times.into_iter().flatten().min()
     }
@@ -226,6 +258,7 @@ impl<M: Memory> Sidecar<M> {
                 transfer::Action::Reply(ENGINE, Reply::Progress { attempt }) => {
                     self.fetches.progressed(attempt);
                 }
+                transfer::Action::Reply(LOADER, _) => self.fetches.slow_reports += 1,
                 transfer::Action::Reply(ENGINE, _) => {}
                 action => return Some(Action::Transfer(action)),
             }
@@ -235,6 +268,28 @@ impl<M: Memory> Sidecar<M> {
 
     pub fn pool(&self) -> &Pool {
         &self.cache.pool
+    }
+
+    pub fn incoming(&self) -> &Incoming {
+        &self.incoming
+    }
+
+    pub fn outgoing(&self) -> &Outgoing {
+        &self.outgoing
+    }
+
+    pub fn counters(&self) -> &transfer::Counters {
+        &self.outbox.counters
+    }
+
+    /// How often a slow fetch or load has got further.
+    pub fn slow_reports(&self) -> u64 {
+        self.fetches.slow_reports
+    }
+
+    /// Whether another sidecar is still owed pages.
+    pub fn is_sending(&self) -> bool {
+        !(self.asks.is_empty() && self.outgoing.is_empty())
     }
 
     pub fn link(&self, now: Duration) -> LinkLoad {
@@ -252,7 +307,7 @@ impl<M: Memory> Sidecar<M> {
     }
 
     #[rustfmt::skip]
-    pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+    pub fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         self.cache.metrics(metrics);
         self.incoming.metrics(now, metrics);
         self.outgoing.metrics(metrics);
@@ -298,11 +353,19 @@ impl<M: Memory> Sidecar<M> {
     }
 
     fn settle(&mut self, now: Duration) {
-        let Self { cache, incoming, outgoing, outbox, .. } = self;
-        while let Some(arrived) = incoming.poll_arrived() {
-            self.fetches.arrived(now, arrived, &mut cache.pool);
+        let Self { cache, host, incoming, outgoing, outbox, .. } = self;
+        let mut loaded_for_asks = Live::default();
+        host.advance(now, cache, outgoing, outbox);
+        while let Some(arrived) = host.poll_arrived(now, incoming, &mut cache.pool, outbox) {
+            match arrived.owner.caller {
+                ENGINE => self.fetches.arrived(now, arrived, &mut cache.pool),
+                LOADER => self.prefixes.loaded(arrived),
+                _ => loaded_for_asks.append(arrived.pages.unwrap_or_default()),
+            }
         }
-        self.asks.serve(now, &self.source, cache, outgoing, outbox);
+        self.asks.serve(now, &self.source, (cache, host), outgoing, outbox);
+        cache.pool.release(loaded_for_asks);
+        host.advance(now, cache, outgoing, outbox);
         self.prefixes.advance(now, &mut self.fetches);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         while let Some(answer) = self.prefixes.poll_answer(&mut self.fetches) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use baton_pool::{Live, Page, PageId};
 use baton_protocol::BlockHash;
-use baton_transfer::{Action, Cache, Outbox, Sabotage};
+use baton_transfer::{Action, Cache, HostTier, Outbox, Sabotage};
 use baton_transport::Memory;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -90,10 +90,11 @@ impl Source {
     }
 
     /// How many of the first names are here, or are being staged.
-    pub(crate) fn count(&self, names: &[BlockHash], cache: &Cache<impl Memory>) -> u32 {
+    pub(crate) fn count(&self, names: &[BlockHash], cache: &Cache<impl Memory>, host: &HostTier) -> u32 {
         let staged = FxHashSet::from_iter(self.stages.values().flat_map(|stage| &stage.names));
         let is_here = |name: &&BlockHash| cache.find(**name).is_some() || staged.contains(name);
-        names.iter().take_while(is_here).count() as u32
+        let in_pool = names.iter().take_while(is_here).count();
+        (in_pool + host.find(&names[in_pool..], cache).pages()) as u32
     }
 
     /// One of a stage's jobs is done.

@@ -1,7 +1,6 @@
 //! A decode's sidecar asks a prefill's for pages that its engine has yet to stage.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use baton_protocol::{BlockHash, Call, CallerId, NodeId, Promise};
@@ -101,7 +100,7 @@ impl Pair {
     }
 
     fn settle(&mut self) {
-        let (now, address) = (self.now, SOURCE.parse::<SocketAddr>().unwrap());
+        let (now, address) = (self.now, SOURCE);
         loop {
             if let Some(action) = self.source.poll_action() {
                 match action {

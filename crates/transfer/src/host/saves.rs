@@ -61,7 +61,7 @@ impl Saves {
         outbox: &mut Outbox,
     ) {
         for page in cache.newly_published.replace(Vec::new()).unwrap_or_default() {
-            let Some(block) = cache.name_of(page) else { continue };
+            let Some(block) = cache.name_of(page).filter(|_| cache.is_full(page)) else { continue };
             let copy = store.find(block).map(|place| store.pin(place));
             if copy.is_none() {
                 self.waiting.push_back(page);
