@@ -162,8 +162,15 @@ impl Fetches {
         assert!(!names.is_empty(), "the connector fetched nothing");
         if self.trusts_sources || source.parse::<SocketAddr>().is_ok() {
             let (source, began_at, lease_after_sent) = (source.into(), now, LEASE_AFTER_SENT);
-            let fetch =
-                Fetch { source, names, empty_slots, extent, began_at, retry_at: None, lease_after_sent };
+            let fetch = Fetch {
+                source,
+                names,
+                empty_slots,
+                extent,
+                began_at,
+                retry_at: None,
+                lease_after_sent,
+            };
             self.waiting.insert(id, fetch);
             return;
         }
@@ -373,6 +380,11 @@ impl Fetches {
         if now >= self.sweep_at {
             self.close_idle_links(now);
         }
+    }
+
+    /// Of those that have no ticket yet.
+    pub(crate) fn pages_awaited(&self) -> usize {
+        self.waiting.values().map(|it| it.names.len()).sum()
     }
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, Reply};
-use baton_runtime::{Driver, Link, Purpose, Secret, net};
+use baton_runtime::{Driver, Link, Pump, Purpose, Secret, net};
 use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
 
@@ -21,21 +21,36 @@ pub trait Dialler: Callee {
 }
 
 pub struct Peers {
-    links: FxHashMap<Arc<str>, (Link, AbortHandle)>,
+    links: FxHashMap<Arc<str>, (Link, Option<AbortHandle>)>,
+    /// Those that have been opened, and not yet dialled.
+    new: Vec<(Arc<str>, Pump)>,
     secret: Secret,
 }
 
 impl Peers {
     pub fn new(secret: Secret) -> Self {
-        Self { links: FxHashMap::default(), secret }
+        Self { links: FxHashMap::default(), new: Vec::new(), secret }
     }
 
     pub fn count(&self) -> usize {
         self.links.len()
     }
 
-    pub fn dial(&mut self, peer: Arc<str>, driver: Driver<impl Dialler>) {
-        let ((link, pump), secret, key) = (Link::new(), self.secret.clone(), peer.clone());
+    /// Calls wait on the link until it has been [dialled](Peers::dial).
+    pub fn open(&mut self, peer: Arc<str>) {
+        let (link, pump) = Link::new();
+        self.links.insert(peer.clone(), (link, None));
+        self.new.push((peer, pump));
+    }
+
+    pub fn dial(&mut self, driver: &Driver<impl Dialler>) {
+        while let Some((peer, pump)) = self.new.pop() {
+            self.dial_one(peer, pump, driver.clone());
+        }
+    }
+
+    fn dial_one(&mut self, peer: Arc<str>, pump: Pump, driver: Driver<impl Dialler>) {
+        let (secret, key) = (self.secret.clone(), peer.clone());
         let task = tokio::spawn(async move {
             let deliver = |replies: Vec<Reply>| {
                 driver.with(|shell, now| {
@@ -56,7 +71,7 @@ impl Peers {
                 shell.link_lost(now, &peer, &error.to_string());
             });
         });
-        self.links.insert(key, (link, task.abort_handle()));
+        self.links.entry(key).and_modify(|it| it.1 = Some(task.abort_handle()));
     }
 
     /// It is dropped if there is no such link.
@@ -68,6 +83,6 @@ impl Peers {
     }
 
     pub fn hang_up(&mut self, peer: &str) {
-        self.links.remove(peer).inspect(|(_, task)| task.abort());
+        self.links.remove(peer).and_then(|it| it.1).inspect(AbortHandle::abort);
     }
 }

@@ -69,8 +69,13 @@ enum Load {
 }
 
 enum State {
-    Checking { names: Vec<BlockHash>, jobs_left: usize },
-    Fetching { until: Option<Duration> },
+    Checking {
+        names: Vec<BlockHash>,
+        jobs_left: usize,
+    },
+    Fetching {
+        until: Option<Duration>,
+    },
     /// Its fetch has ended, and its load has not.
     Loading(Answer),
     Held,
@@ -83,6 +88,7 @@ impl Wanted {
 }
 
 impl Prefixes {
+    /// Returns how many of its pages are in the pool.
     pub(crate) fn begin(
         &mut self,
         now: Duration,
@@ -90,7 +96,7 @@ impl Prefixes {
         Wanted { names, empty_slots, loaded_pages_max, rest }: Wanted,
         (cache, host): (&mut Cache<impl Memory>, &mut HostTier),
         outbox: &mut Outbox,
-    ) {
+    ) -> usize {
         // A prompt's last page is always fetched from its prefill, so a broken path cannot go unseen.
         let reusable = names.len().saturating_sub(matches!(rest, Rest::Staged(..)).into());
         let pins = cache.pin_blocks(&names[..reusable]);
@@ -106,8 +112,10 @@ impl Prefixes {
         }
         let state = State::Checking { names, jobs_left: jobs.len() };
         outbox.actions.extend(jobs.into_iter().map(Action::Job));
+        let in_pool = pins.pages().len();
         let earlier = self.prefixes.insert(id, Prefix { pins, load, empty_slots, rest, state });
         assert!(earlier.is_none(), "the connector used an id twice");
+        in_pool
     }
 
     pub(crate) fn loaded(&mut self, Arrived { owner, pages }: Arrived) {
@@ -165,13 +173,24 @@ impl Prefixes {
             match state {
                 State::Checking { names, jobs_left: 0 } => {
                     let loading = if let Load::UnderWay { pages } = *load { pages } else { 0 };
-                    let (missing, mut until) = (names.split_off(pins.pages().len() + loading), None);
+                    let (missing, mut until) =
+                        (names.split_off(pins.pages().len() + loading), None);
                     match rest {
-                        Rest::Staged(source, promise) => {
-                            fetches.begin(now, id, source, (missing, *empty_slots), Extent::All(*promise))
-                        }
+                        Rest::Staged(source, promise) => fetches.begin(
+                            now,
+                            id,
+                            source,
+                            (missing, *empty_slots),
+                            Extent::All(*promise),
+                        ),
                         Rest::Hinted(address, wait) if !missing.is_empty() => {
-                            fetches.begin(now, id, address, (missing, *empty_slots), Extent::Unknown);
+                            fetches.begin(
+                                now,
+                                id,
+                                address,
+                                (missing, *empty_slots),
+                                Extent::Unknown,
+                            );
                             until = Some(now + *wait);
                         }
                         _ => fetches.answers.push_back(Answer::Pages { id, pages: Vec::new() }),
@@ -204,7 +223,12 @@ impl Prefixes {
 
     pub(crate) fn metrics(&self, metrics: &mut Metrics) {
         let pages = [("local", self.pages_found_here), ("remote", self.pages_fetched)];
-        metrics.counters("prefix_pages", "source", "Pages that the engine asked for and a pool had", pages);
+        metrics.counters(
+            "prefix_pages",
+            "source",
+            "Pages that the engine asked for and a pool had",
+            pages,
+        );
     }
 }
 

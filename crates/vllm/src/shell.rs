@@ -163,7 +163,8 @@ impl SidecarShell {
                 assert!(!is_full, "the connector gives orders, and reads no answers");
             }
             Action::Dial(peer) => {
-                self.peers.dial(peer.clone(), driver.clone());
+                self.peers.open(peer.clone());
+                self.peers.dial(driver);
                 self.peers.call(&peer, &Call::Hello(self.me.id()), &mut self.callers);
             }
             Action::Call(peer, call) => self.peers.call(&peer, &call, &mut self.callers),

@@ -9,8 +9,8 @@ use baton_protocol::{Call, CallerId, Promise, Reply, WorkerInfo};
 use baton_runtime::Metrics;
 use baton_transfer::devices::Event;
 use baton_transfer::{
-    self as transfer, Cache, HostTier, Incoming, Outbox, Outgoing, Owner, Purpose, SEAL_BYTES, SLOTS,
-    Sabotage,
+    self as transfer, Cache, HostTier, Incoming, Outbox, Outgoing, Owner, Purpose, SEAL_BYTES,
+    SLOTS, Sabotage,
 };
 use baton_transport::Memory;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -109,9 +109,12 @@ impl<M: Memory> Sidecar<M> {
     }
 
     /// Brings a sequence's pages into the pool. The answer is as for [`Order::Search`] or [`Order::Complete`].
-    pub fn gather(&mut self, now: Duration, id: Id, wanted: Wanted) {
-        self.prefixes.begin(now, id, wanted, (&mut self.cache, &mut self.host), &mut self.outbox);
+    /// Returns how many it has found in the pool.
+    pub fn gather(&mut self, now: Duration, id: Id, wanted: Wanted) -> usize {
+        let Self { prefixes, cache, host, outbox, .. } = self;
+        let found = prefixes.begin(now, id, wanted, (cache, host), outbox);
         self.settle(now);
+        found
     }
 
     /// Ends a [`Sidecar::gather`], and hands over its pins. They are its pages only if it was answered so.
@@ -142,11 +145,11 @@ impl<M: Memory> Sidecar<M> {
                 let rest = holder.map_or(Rest::Computed, |Holder { address, wait_ms }| {
                     Rest::Hinted(address.into(), Duration::from_millis(wait_ms.into()))
                 });
-                return self.gather(now, id, Wanted::whole(names, rest));
+                self.gather(now, id, Wanted::whole(names, rest));
             }
             Order::Complete { id, names, source, promise } => {
                 let rest = Rest::Staged(source.into(), promise);
-                return self.gather(now, id, Wanted::whole(names, rest));
+                self.gather(now, id, Wanted::whole(names, rest));
             }
             Order::Probe { id, names } => {
                 let pages = names.iter().map(|&it| Some(self.cache.find(it)?.id)).collect();
@@ -173,7 +176,9 @@ impl<M: Memory> Sidecar<M> {
     /// From a sidecar that has dialled this one.
     pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match call {
-            Call::Hello(_) | Call::HelloFromSidecar => self.outbox.reply(caller, Reply::Welcome(self.info())),
+            Call::Hello(_) | Call::HelloFromSidecar => {
+                self.outbox.reply(caller, Reply::Welcome(self.info()))
+            }
             Call::SendPages { attempt, blocks: names, destination, promise } => {
                 if destination.nic == self.nic_address {
                     self.fetches.asked_itself(attempt);
@@ -268,6 +273,18 @@ impl<M: Memory> Sidecar<M> {
 
     pub fn pool(&self) -> &Pool {
         &self.cache.pool
+    }
+
+    /// Call this when the engine has released pages, for which a fetch may be waiting.
+    pub fn open_waiting_fetches(&mut self, now: Duration) {
+        if self.fetches.pages_awaited() > 0 {
+            self.settle(now);
+        }
+    }
+
+    /// The pool's available pages, less those of fetches that wait for their tickets.
+    pub fn pages_unclaimed(&self) -> usize {
+        self.pool().available().saturating_sub(self.fetches.pages_awaited())
     }
 
     pub fn incoming(&self) -> &Incoming {

@@ -90,7 +90,12 @@ impl Source {
     }
 
     /// How many of the first names are here, or are being staged.
-    pub(crate) fn count(&self, names: &[BlockHash], cache: &Cache<impl Memory>, host: &HostTier) -> u32 {
+    pub(crate) fn count(
+        &self,
+        names: &[BlockHash],
+        cache: &Cache<impl Memory>,
+        host: &HostTier,
+    ) -> u32 {
         let staged = FxHashSet::from_iter(self.stages.values().flat_map(|stage| &stage.names));
         let is_here = |name: &&BlockHash| cache.find(**name).is_some() || staged.contains(name);
         let in_pool = names.iter().take_while(is_here).count();

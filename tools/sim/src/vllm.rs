@@ -119,6 +119,10 @@ impl Vllm {
             page_bytes: None,
             is_measured: true,
             cuts_anywhere: false,
+            weights: None,
+            may_overrun: true,
+            is_plaintext: false,
+            is_rdma: false,
             block_tokens: 16,
             streams_max: 256,
             takes_whole_prompts: false,
@@ -139,6 +143,7 @@ impl Vllm {
                 _ = self.jobs.entry(job).and_modify(|it| it.allowed += tokens)
             }
             Order::Stop(job) => _ = self.jobs.remove(&job),
+            Order::Resume(_) | Order::Name { .. } => {}
             Order::HandOff(job, _) => self.hand_offs.push(job),
         }
     }

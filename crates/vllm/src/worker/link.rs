@@ -14,7 +14,7 @@ use serde::Deserialize;
 
 /// One request in an engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-pub struct Job(pub(super) u64);
+pub struct Job(pub u64);
 
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "an order is carried out at once, and never kept")]
@@ -27,6 +27,15 @@ pub enum Order {
     /// From now on, steps leave out these streams, and no others. They keep their blocks.
     Hold(Vec<Job>),
     Stop(Job),
+    /// Has a stopped stream go on, if its blocks are all still cached. [`Event::Resumed`] or [`Event::Failed`] follows.
+    Resume(Job),
+    /// Caches an ended stream's blocks under these names. Those from `spare_from` on are evicted first.
+    Name {
+        job: Job,
+        first_block: u32,
+        blocks: Vec<BlockHash>,
+        spare_from: Option<u32>,
+    },
     /// Stages a running stream's pages. It goes on, and one [`Event::HandedOff`] follows. An engine that
     /// cuts anywhere is told exactly what to stage, and is asked for stopped streams too.
     HandOff(Job, Option<Sequence>),
@@ -92,6 +101,9 @@ pub enum Request {
     Decode {
         tokens: Vec<TokenId>,
         salt: BlockHash,
+        /// The names of the blocks of its first `length` tokens, for an engine that is given no `tokens`.
+        blocks: Arc<[BlockHash]>,
+        length: u32,
         max_tokens: u32,
         sampling: Sampling,
         /// How many of `tokens` are the answer so far. The sampler takes its state from them.
@@ -163,14 +175,17 @@ pub enum Event {
     Tokens(Vec<TokenId>, Option<Finish>),
     /// A stream has missed this step for want of a block. An engine that [pauses](super::Engine::can_pause) finds it one.
     Starved,
+    Resumed,
     Rejected(String),
     Failed,
+    /// One of its pages has changed in the engine's own memory.
+    BadMemory,
 }
 
 impl Request {
     /// The shortest prompt that every engine takes, and its salt. A recurrent model's prefill stops one token
     /// early, and vLLM for CPU dies if its first step has only one. It fills no block, so no cache has it.
-    pub(super) const SAMPLE: ([TokenId; 3], BlockHash) = ([TokenId(0); 3], BlockHash([0; 16]));
+    pub const SAMPLE: ([TokenId; 3], BlockHash) = ([TokenId(0); 3], BlockHash([0; 16]));
 
     /// A prompt that is computed all at once.
     pub(super) fn prompt(tokens: Vec<TokenId>, salt: BlockHash) -> Self {
@@ -189,7 +204,17 @@ impl Request {
     /// A stream from the shortest prompt.
     pub(super) fn stream(salt: BlockHash, max_tokens: u32, sampling: Sampling) -> Self {
         let tokens = Self::SAMPLE.0.into();
-        Self::Decode { tokens, salt, max_tokens, sampling, logged: 0, handle: None, place: None }
+        Self::Decode {
+            tokens,
+            salt,
+            blocks: Arc::default(),
+            length: 0,
+            max_tokens,
+            sampling,
+            logged: 0,
+            handle: None,
+            place: None,
+        }
     }
 
     /// The least that an engine can be asked.

@@ -50,7 +50,7 @@ impl Request {
                 set(&mut body, "kv_transfer_params", &transfer)?;
                 (&tokens[..], &blocks[0])
             }
-            Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place } => {
+            Self::Decode { tokens, salt, max_tokens, sampling, logged, handle, place, .. } => {
                 body = serde_json::from_str(sampling.opaque.as_deref().unwrap_or("{}"))?;
                 attach(&mut body, sampling.attachments.as_deref())?;
                 let written = body.get("sampling_params").map_or("{}", |it| it.get());
@@ -133,6 +133,8 @@ mod tests {
             let request = Request::Decode {
                 tokens: vec![TokenId(0); 5],
                 salt: BlockHash([0; 16]),
+                blocks: Default::default(),
+                length: 0,
                 max_tokens: 9,
                 sampling: Sampling { opaque: opaque.clone(), ..Sampling::default() },
                 logged,

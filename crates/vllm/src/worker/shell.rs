@@ -362,15 +362,9 @@ impl Admin for WorkerShell {
     }
 
     fn status(&self, _: Duration) -> Value {
-        let Worker { prefill, decode, info, .. } = &self.worker;
-        let mut status = json!({
-            "vllm": self.vllm.to_string(),
-            "engine_pid": self.engine_pid,
-            "prompts": prefill.len(),
-            "streams": decode.len(),
-            "prompt_token_us": prefill.cost.of_one_more().as_micros() as u64,
-            "itl_objective_ms": info.as_ref().map(|it| it.itl_objective.0.as_millis() as u64),
-        });
+        let mut status = self.worker.status();
+        (status["vllm"], status["engine_pid"]) =
+            (self.vllm.to_string().into(), self.engine_pid.into());
         if let Some(blocks) = self.worker.blocks() {
             status["blocks"] = json!(blocks);
         }
@@ -383,9 +377,8 @@ impl Admin for WorkerShell {
     }
 
     fn readiness(&self) -> Result<(), String> {
-        if self.worker.gateways.is_draining() {
-            return Err("it is draining".into());
-        } else if self.worker.info.is_none() {
+        self.worker.readiness()?;
+        if self.worker.info.is_none() {
             return Err(format!("it is waiting for vLLM at {}", self.vllm));
         } else if let Some(reason) = self.sidecar_status["reason"].as_str() {
             return Err(format!("its sidecar is not ready: {reason}"));
@@ -421,6 +414,10 @@ mod tests {
             page_bytes: None,
             is_measured: true,
             cuts_anywhere: false,
+            weights: None,
+            may_overrun: true,
+            is_plaintext: false,
+            is_rdma: false,
             block_tokens: 1,
             footprint: Default::default(),
             streams_max: 1,

@@ -33,6 +33,7 @@ pub(super) struct Stream {
     /// Those of the tokens that vLLM is about to report.
     pub(super) logprobs: Vec<Logprob>,
     pub(super) salt: BlockHash,
+    pub(super) blocks: Arc<[BlockHash]>,
     pub(super) is_suspect: bool,
     /// These streams stand still for as long as it lasts, even if the others leave.
     pub(super) pauses: Vec<Owner>,

@@ -66,6 +66,8 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
         Order::Hold(ref jobs) => {
             json!({"hold": Vec::from_iter(jobs.iter().map(|it| it.0))}).to_string()
         }
+        // They are only for an engine that keeps stopped streams.
+        Order::Resume(_) | Order::Name { .. } => return Ok(()),
         Order::Stop(Job(job)) => json!({"job": job, "stop": true}).to_string(),
         Order::HandOff(Job(job), _) => json!({"job": job, "hand_off": true}).to_string(),
         Order::Schedule { promise, due_in } => {

@@ -103,6 +103,8 @@ impl Decode {
         Request::Decode {
             tokens: [prompt, log].concat(),
             salt: stream.salt,
+            blocks: stream.blocks.clone(),
+            length: stream.start,
             max_tokens: stream.answer.max_tokens.max(1),
             sampling,
             logged,
