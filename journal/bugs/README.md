@@ -481,3 +481,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A list of elements lost its names](a-list-of-elements-lost-its-names.md)
 - [Valid Python was a broken call](valid-python-was-a-broken-call.md)
 - [A gateway was ready before it was in service](a-gateway-was-ready-before-it-was-in-service.md)
+- [An expected failure that passed on a fast machine](an-expected-failure-that-passed-on-a-fast-machine.md)

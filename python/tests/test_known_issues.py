@@ -21,9 +21,10 @@ def trier() -> Iterator[Trier]:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> None:
+    """Its trial takes a fourteenth of the limit, and a decode seven times this bound."""
     from xgrammar import GrammarCompiler
 
-    grammar = "ebnf", "root ::= " + ' "," '.join(f"[a-z ]{{1,{100 + it}}}" for it in range(12))
+    grammar = "ebnf", "root ::= " + ' "," '.join(f"[a-z {it}]{{1,100}}" for it in "ABCDEFGH")
     with suppress(Unfit):
         trier.run(grammar)
         began = time.process_time()
