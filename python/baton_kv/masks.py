@@ -24,7 +24,7 @@ from .grammars import (
     specials_named,
 )
 from .hooks import find
-from .reasoning import RULES, Reasoning, Thought
+from .reasoning import RULES, Messages, Reasoning, Thought
 
 KINDS = {"JSON": "json_schema", "REGEX": "regex", "CHOICE": "choice"}
 KINDS |= {"STRUCTURAL_TAG": "structural_tag"}
@@ -52,10 +52,16 @@ class Answer(StructuredOutputGrammar):
         banned: set[int],
     ) -> None:
         """With no matchers, any text may follow the reasoning. `banned` tokens are no text."""
+        if reasoning and reasoning.has_headers:
+            grammars: list[Matcher | None] = [*matchers] or [None]
+            matchers, reasoning = [Messages(it, reasoning, texts) for it in grammars], None
         self._matchers, self._reasoning, self._texts = matchers, reasoning, texts
         self._ends, self._banned = ends, banned
         self._ends_mask = mask_of(ends, len(texts))
+        # The bits after the last token's stand for nothing.
+        self._padding = ~mask_of(range(len(texts) % 32 or 32), 32)[0]
         self._texts_mask = ~mask_of(banned | ends, len(texts))
+        self._texts_mask[-1] &= ~self._padding
         first = State(reasoning.first_thought() if reasoning else None, (0,) * len(matchers))
         self._states = deque([first], STATES_KEPT)
         self._has_failed = False
@@ -84,7 +90,10 @@ class Answer(StructuredOutputGrammar):
         if mask is None or not mask.any():
             # The sampler must draw something. Whatever it is will be refused.
             self._has_failed, mask = True, self._ends_mask
-        bitmask[batch_index].numpy()[:] = mask
+        row = bitmask[batch_index].numpy()
+        row[:] = mask
+        # If its first zero is past the last token, xgrammar's kernel for CPU writes past the logits.
+        row[-1] |= self._padding
 
     def is_terminated(self) -> bool:
         return self._states[-1].has_ended
@@ -147,8 +156,6 @@ class Answer(StructuredOutputGrammar):
         else:
             masks = [numpy.frombuffer(it.mask(), "int32", words) for it in self._live()]
             mask = numpy.bitwise_or.reduce(masks) & self._texts_mask
-            # The bits after the last token's stand for nothing.
-            mask[-1:].view("uint32")[0] &= 0xFFFFFFFF >> -len(self._texts) % 32
         return mask | self._ends_mask if self._may_end() else mask
 
 

@@ -8,6 +8,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy
+
+from .grammars import Matcher, mask_of
+
 # The key of those rules in a request's `chat_template_kwargs`, which alone reach the engine.
 RULES = "baton_reasoning"
 # Enough for any tag.
@@ -42,6 +46,8 @@ class Reasoning:
     start: str | None = None
     # What is forced on the answer when the budget is spent.
     forced_ids: Sequence[int] = ()
+    # The answer is a list of messages, and any may be reasoning. Its grammar spells them all out.
+    has_headers: bool = False
 
     def first_thought(self) -> Thought:
         return Thought(counted=None if self.start else 0)
@@ -69,3 +75,41 @@ class Reasoning:
             return None
         index = thought.counted - self.budget
         return self.forced_ids[index] if 0 <= index < len(self.forced_ids) else None
+
+
+class Messages:
+    """A matcher that ends each message of reasoning once they have spent the budget together."""
+
+    def __init__(self, grammar: Matcher | None, reasoning: Reasoning, texts: list[bytes]) -> None:
+        assert reasoning.start and reasoning.budget is not None
+        end = reasoning.end
+        self._end = end if isinstance(end, int) else texts.index(end.encode())
+        self._start, self._budget = reasoning.start.encode(), reasoning.budget
+        self._grammar, self._texts = grammar, texts
+        # After each token: the last of the text, the tokens of reasoning, and whether that goes on.
+        self._states = [(b"", 0, False)]
+
+    def take(self, token: int) -> bool:
+        if self._grammar and not self._grammar.take(token):
+            return False
+        tail, spent, is_open = self._states[-1]
+        tail, is_open = (tail + self._texts[token])[-TAIL_BYTES:], is_open and token != self._end
+        self._states.append((tail, spent + is_open, is_open or tail.endswith(self._start)))
+        return True
+
+    def give_back(self, tokens: int) -> None:
+        del self._states[len(self._states) - tokens :]
+        if self._grammar:
+            self._grammar.give_back(tokens)
+
+    def may_end(self) -> bool:
+        return not self._grammar or self._grammar.may_end()
+
+    def mask(self) -> bytes:
+        end, (_, spent, is_open) = mask_of([self._end], len(self._texts)), self._states[-1]
+        mask = (
+            numpy.frombuffer(self._grammar.mask(), "int32", len(end)) if self._grammar else end | -1
+        )
+        # A grammar allows no end within a character.
+        must_end = is_open and spent >= self._budget and (mask & end).any()
+        return bytes((end if must_end else mask).tobytes())

@@ -89,10 +89,13 @@ class Up(Vllm):
     def __init__(self, logs: Path, flags: str, *vllm_flags: str) -> None:
         super().__init__("up", logs, secret=None)
         self.file = logs / "state" / "fleet.json"
-        self.command = f"""
+        self.command = (
+            f"""
             {BATON} up --engine vllm {flags} --port 0
             --state-dir {self.file.parent} --ttft-objective 5m --itl-objective 30s --
-        """.split() + list(vllm_flags)
+        """.split()
+            + list(vllm_flags)
+        )
         self.environment["PATH"] += f":{PROGRAMS}"
 
     def wait_until_ready(self) -> None:

@@ -78,4 +78,6 @@ def test_a_drafters_cache_is_handed_off_too(logs: Path) -> None:
                     answers += at_once(lambda it, to=front: ask(to, salted(it)), requests, 4)
                 Judge(plain, logs / "record.jsonl").expect(answers)
                 # Of 12 tokens, the first has no draft, and the next eight take two steps.
-                wait_until(lambda at=before: accepted() - at >= 8 * len(requests), "drafts held", 30)
+                wait_until(
+                    lambda at=before: accepted() - at >= 8 * len(requests), "drafts held", 30
+                )

@@ -121,3 +121,15 @@ def test_a_budget_for_thinking_gets_no_request_refused(fleet: Fleet, family: Fam
     }
     answer = HTTP.post(fleet.gateways[0].api + "/v1/messages", json=body)
     assert answer.json().get("content", [{}])[-1].get("text") == TEXT, answer.text
+
+
+@pytest.mark.parametrize("is_strict", [None, True])
+def test_reasoning_in_messages_keeps_to_its_budget(
+    fleet: Fleet, family: Family, is_strict: bool | None
+) -> None:
+    if family.tool_parser != "openai":
+        pytest.skip("only gpt-oss's reasoning is in messages")
+    body = asking(family, family.call, is_strict) | {"thinking_token_budget": 2, "max_tokens": 30}
+    [choice] = admitted(fleet.gateways[0].api + ROUTE, body).json()["choices"]
+    thought = choice["message"]["reasoning"]
+    assert thought and THOUGHT.startswith(thought) and len(thought) < len(THOUGHT) / 2

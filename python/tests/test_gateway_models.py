@@ -47,7 +47,9 @@ def tiny_model(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.fixture(scope="module")
 def up(logs: Path, tiny_model: Path) -> Iterator[Up]:
-    models = f"--model {MODEL} --served-model-name smol --model {tiny_model} --served-model-name tiny"
+    models = (
+        f"--model {MODEL} --served-model-name smol --model {tiny_model} --served-model-name tiny"
+    )
     with running(up := Up(logs, models, "--kv-cache-memory-bytes=400M")):
         yield up
 

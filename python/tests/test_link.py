@@ -57,7 +57,9 @@ def prefill(request: pytest.FixtureRequest) -> Iterator[Attached]:
         yield Attached(engine)
 
 
-def test_prompts_take_turns_by_chunks_of_any_size_and_are_handed_off_right(prefill: Attached) -> None:
+def test_prompts_take_turns_by_chunks_of_any_size_and_are_handed_off_right(
+    prefill: Attached,
+) -> None:
     """Together they need more blocks than there are, so those that wait must give way."""
     engine, prompts = prefill.engine, [text(random.randrange(300, 400)) for _ in range(9)]
     requests = []
@@ -73,7 +75,9 @@ def test_prompts_take_turns_by_chunks_of_any_size_and_are_handed_off_right(prefi
     with engines(1, engine.layers) as [decode]:
         for prompt, request in zip(prompts, requests, strict=True):
             handle = engine.handles[request.request_id]
-            assert decode.answer(prompt, salt=request.cache_salt, **handle) == decode.plainly(prompt)
+            assert decode.answer(prompt, salt=request.cache_salt, **handle) == decode.plainly(
+                prompt
+            )
 
 
 def test_each_cache_is_reported_as_it_fills_and_evicts(prefill: Attached) -> None:
@@ -102,7 +106,9 @@ def test_each_cache_is_reported_as_it_fills_and_evicts(prefill: Attached) -> Non
     assert not prefill.labels(False) and not prefill.labels(True)
 
 
-def test_a_secret_gives_the_proofs_of_a_node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_secret_gives_the_proofs_of_a_node(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """`crates/runtime/src/secret.rs` has the same."""
     monkeypatch.setenv("BATON_SECRET_FILE", str(file := tmp_path / "secret"))
     for lines, wanted in [("salt old\nnew\nold\n", ["40f4", "c8a8"]), ("old\n", ["c8a8"])]:

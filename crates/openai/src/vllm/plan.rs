@@ -301,6 +301,7 @@ impl Plan {
             "end": end, "call_starts": call_starts, "call_end": call_end, "needs_answer": has_grammar,
             "is_free": is_free, "budget": self.thinking.as_ref().map(|it| it.budget),
             "start": (begins_in == BeginsIn::Either).then_some(format.start),
+            "has_headers": format.opening == Opening::Header,
         }}}))
     }
 }

@@ -54,7 +54,10 @@ impl<'a> Rendered<'a> {
         if params.thinking_token_budget.is_some() {
             self.set("thinking_token_budget", &Value::Null);
         }
-        if self.reasoning_ended == Some(false) && (has_grammar || plan.thinking.is_some()) {
+        let may_reason = self.reasoning_ended == Some(false);
+        if (may_reason && has_grammar)
+            || (plan.thinking.is_some() && (may_reason || plan.setup.has_headers()))
+        {
             let rules = plan.reasoning_rules().map(|it| to_raw_value(&it).expect("it is JSON"));
             (self.reasoning_ended, self.reasoning_parser_kwargs) = (Some(true), rules);
             // vLLM asks for masks only if there is a grammar. The rules say that this one is not meant.

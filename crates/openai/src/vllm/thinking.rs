@@ -23,11 +23,10 @@ pub(crate) struct Thinking {
 }
 
 impl Thinking {
-    /// `None` if the answer is not expected to reason, or no one tag would end that.
+    /// `None` if the answer is not expected to reason.
     pub(super) fn new(reasoning: Reasoning, budget: u64) -> Option<Self> {
         let thinking = Self { reasoning, budget, tokens: 0, head: Vec::new() };
-        let has_tags = reasoning.format.opening != Opening::Header;
-        (reasoning.begins_in != BeginsIn::Body && has_tags).then_some(thinking)
+        (reasoning.begins_in != BeginsIn::Body).then_some(thinking)
     }
 
     pub(crate) fn count(&mut self, token: TokenId, vocabulary: &dyn Vocabulary, marks: &Marks) {
@@ -41,30 +40,15 @@ impl Thinking {
     /// Is asked once the tokens so far have proved to be reasoning.
     pub(crate) fn check(&self) -> Result<(), Error> {
         let Reasoning { format, begins_in, ends_at_token } = self.reasoning;
-        let is_untagged =
-            begins_in == BeginsIn::Either && !self.head.starts_with(format.start.as_bytes());
+        let is_untagged = begins_in == BeginsIn::Either
+            && format.opening != Opening::Header
+            && !self.head.starts_with(format.start.as_bytes());
         let thought = self.tokens.saturating_sub(if ends_at_token { 1 } else { END_TOKENS_MAX });
         let why = "The model's reasoning began with no tag, so it could not be ended, and has passed its budget for thinking.";
         if is_untagged && thought > self.budget {
             Err(Code::InvalidAnswer.because(why))
         } else {
             Ok(())
-        }
-    }
-}
-
-#[cfg(test)]
-mod known_issues {
-    use baton_parser::REASONING_FORMATS;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "openai_gptoss")]
-    fn a_budget_for_thinking_holds_in_every_format() {
-        for format in REASONING_FORMATS.iter() {
-            let reasoning = Reasoning { format, begins_in: BeginsIn::Either, ends_at_token: false };
-            assert!(Thinking::new(reasoning, 10).is_some(), "{:?}", format.names);
         }
     }
 }
