@@ -152,6 +152,11 @@ impl TimeSlices {
         step_at.saturating_sub(self.step_ended_at) * u32::from(self.has_lent)
     }
 
+    /// The next step has followed the last one, with no pass between.
+    pub fn pass_over_step(&mut self) {
+        self.is_after_step = false;
+    }
+
     /// The next pass need not wait for earlier ones to be made up for.
     pub fn forgive_overruns(&mut self) {
         self.deficit = Duration::ZERO;

@@ -7,8 +7,10 @@ mod batch;
 mod burst;
 mod headroom;
 mod leads;
+mod pages;
 mod queue;
 
 pub use admission::{Admission, Applicant};
 pub use backlog::{Backlog, STANDSTILL_MAX, Shipment};
+pub use pages::{Holding, Pages};
 pub use queue::{Forecast, Queue, Waiting};

@@ -1,65 +1,109 @@
-//! How much of a prompt vLLM may compute at a time. Whatever comes next has to wait for that.
+//! How much of a prompt an engine may compute at a time. Whatever comes next has to wait for that.
 
 use std::time::Duration;
 
 use baton_policy::lending::Loan;
-use baton_protocol::{CONTEXT_TOKENS_MAX, Class, PerClass};
+use baton_protocol::{CONTEXT_TOKENS_MAX, Class};
 
+use super::Engine;
 use super::cost::Cost;
 
-/// A chunk takes about this long, and has a multiple of this many tokens, so that it ends with a block.
-const CHUNK_TIME: Duration = Duration::from_millis(400);
-const CHUNK_STEP_TOKENS: usize = 128;
+/// A pass has this many times the work of its overhead, unless that would take longer than this.
+const PASS_OVERHEADS: u32 = 40;
+const PASS_TIME_MAX: Duration = Duration::from_millis(400);
+
+/// Of one pass of an engine that waits for orders. Any other divides a chunk among its steps by itself.
+const PASS_TOKENS_MAX: usize = 8192;
+
+/// A chunk ends with a block, or where blocks are larger, with a multiple of this many tokens.
+const ALIGNMENT_TOKENS_MAX: usize = 128;
 
 /// The tokens of a short chunk take this many times as long as a request for only one does.
 const SHORT_CHUNK_OVERHEADS: u32 = 2;
 
-/// Beside streams, a chunk is spread over this many steps. The step between two chunks has none of it.
+/// An engine that does not wait for orders has one step with no chunk between any two. So beside streams,
+/// a chunk is spread over this many steps.
 const LENT_STEPS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Chunks {
-    pub(super) block_tokens: usize,
-    pub(super) are_whole_prompts: bool,
+    alignment_tokens: usize,
+    are_whole_prompts: bool,
+    /// See [`Engine::waits_for_orders`].
+    pub(super) are_awaited: bool,
     pub(super) expects_interactive: bool,
-    /// How many tokens a step can have, if the engine has streams.
-    pub(super) lent_tokens: Option<usize>,
 }
 
 impl Chunks {
-    /// How much of each lent step is lost to the steps between chunks.
-    pub(super) fn overhead(loan: Loan) -> Duration {
-        loan.pass_time() / LENT_STEPS
+    pub(super) fn set_engine(&mut self, engine: &Engine) {
+        self.alignment_tokens = (engine.block_tokens as usize).min(ALIGNMENT_TOKENS_MAX);
+        self.are_whole_prompts = engine.takes_whole_prompts;
+        self.are_awaited = engine.waits_for_orders;
+    }
+
+    /// How much of the time that each step lends computes no token.
+    pub(super) fn overhead(&self, loan: Loan, cost: &Cost) -> Duration {
+        if self.are_awaited { cost.of(0) } else { loan.pass_time() / LENT_STEPS }
     }
 
     /// Whether prompts of that class go one short chunk at a time, so that another waits for little.
     pub(super) fn are_short(&self, class: Class) -> bool {
-        class.is_batch() && self.expects_interactive
+        class.is_batch() && self.expects_interactive && !self.are_awaited
     }
 
-    /// The work of so many tokens of a prompt. Short chunks add much to it.
-    pub(super) fn work(&self, class: Class, tokens: usize, cost: &Cost) -> Duration {
-        let more_chunks = if self.are_short(class) {
-            tokens.saturating_sub(1) / self.tokens(cost).batch
+    /// The work of `tokens` of a prompt after the `earlier` ones, with their part of the passes' overhead.
+    pub(super) fn work(
+        &self,
+        class: Class,
+        tokens: usize,
+        earlier: usize,
+        cost: &Cost,
+    ) -> Duration {
+        let overhead = if self.are_awaited {
+            cost.work(0) * tokens as u32 / PASS_TOKENS_MAX as u32
+        } else if self.are_short(class) {
+            let chunk = self.tokens_within(Duration::MAX, class, earlier, cost);
+            cost.work(0) * tokens.div_ceil(chunk.max(self.least_tokens())) as u32
         } else {
-            0
+            cost.work(0)
         };
-        cost.work(tokens) + cost.work(0) * more_chunks as u32
+        cost.chunk_work(tokens, earlier) + overhead
     }
 
-    pub(super) fn tokens(&self, cost: &Cost) -> PerClass<usize> {
+    /// The work of a full pass of an engine that has no streams.
+    pub(super) fn pass_work(cost: &Cost) -> Duration {
+        (PASS_OVERHEADS * cost.work(0)).min(cost.work_within(PASS_TIME_MAX))
+    }
+
+    /// The same for an engine that spreads it over steps, each of which lends that time.
+    pub(super) fn lent_work(time: Duration, cost: &Cost) -> Duration {
+        cost.work_within(time) * LENT_STEPS + cost.work(0)
+    }
+
+    pub(super) fn pass_tokens(&self) -> usize {
+        if self.are_awaited { PASS_TOKENS_MAX } else { CONTEXT_TOKENS_MAX }
+    }
+
+    pub(super) fn least_tokens(&self) -> usize {
+        self.alignment_tokens.max(1)
+    }
+
+    /// How many tokens after the `earlier` ones a chunk with that much work has.
+    pub(super) fn tokens_within(
+        &self,
+        mut work: Duration,
+        class: Class,
+        earlier: usize,
+        cost: &Cost,
+    ) -> usize {
         if self.are_whole_prompts {
-            return PerClass { interactive: CONTEXT_TOKENS_MAX, batch: CONTEXT_TOKENS_MAX };
+            return CONTEXT_TOKENS_MAX;
+        } else if self.are_short(class) {
+            work = work.min(SHORT_CHUNK_OVERHEADS * cost.work(1));
         }
-        let within = |time: Duration, step_tokens: usize| {
-            let steps = time.div_duration_f64(cost.of_one_more()) / step_tokens as f64;
-            // It is not a number for an engine that takes no time, and `min` passes over that.
-            steps.min(u16::MAX.into()).max(1.0) as usize * step_tokens
-        };
-        let lent = self.lent_tokens.map(|it| it.clamp(1, u16::MAX.into()) * LENT_STEPS as usize);
-        let usual = lent.unwrap_or_else(|| within(CHUNK_TIME, CHUNK_STEP_TOKENS));
-        let short = within(SHORT_CHUNK_OVERHEADS * cost.of(1), self.block_tokens.max(1)).min(usual);
-        let batch = if self.are_short(Class::Batch) { short } else { usual };
-        PerClass { interactive: usual, batch }
+        let step = self.least_tokens();
+        // It is not a number for an engine that takes no time, and `min` passes over that.
+        let steps = work.div_duration_f64(cost.chunk_work(step, earlier));
+        steps.min((self.pass_tokens() / step) as f64) as usize * step
     }
 }

@@ -27,8 +27,6 @@ pub struct Cost {
     /// A ring, with the work and the wall time of each, in seconds.
     samples: [[f64; 2]; SAMPLES_MAX],
     samples_seen: usize,
-    /// How many times as long it takes for sharing the engine with streams.
-    pub(super) stretch: f64,
 }
 
 impl Default for Cost {
@@ -49,7 +47,6 @@ impl Cost {
             measured_at: Duration::ZERO,
             samples: Default::default(),
             samples_seen: 0,
-            stretch: 1.0,
         }
     }
 
@@ -81,19 +78,19 @@ impl Cost {
 
     /// Wall time for each unit of work.
     pub(super) fn pace(&self) -> f64 {
-        self.measured_pace * self.stretch
+        self.measured_pace
     }
 
     /// The same for passes of that much work. A late timer adds as much to a short pass as to a long one.
     pub fn pace_for(&self, work: Duration) -> f64 {
         let mean = self.recent().iter().map(|it| it[0]).sum::<f64>() / self.recent().len() as f64;
         let part = (mean / work.as_secs_f64()).min(1.0);
-        (self.usual_pace + (self.measured_pace - self.usual_pace) * part) * self.stretch
+        self.usual_pace + (self.measured_pace - self.usual_pace) * part
     }
 
-    /// With the engine to itself.
-    pub(super) fn alone(self) -> Self {
-        Self { stretch: 1.0, ..self }
+    /// The work that it does in that time, or in a minute if that is less.
+    pub(super) fn work_within(&self, time: Duration) -> Duration {
+        time.min(Duration::from_secs(60)).div_f64(self.pace().max(0.001))
     }
 
     /// The wall time of that much work.

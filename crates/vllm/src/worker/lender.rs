@@ -1,7 +1,8 @@
 //! What streams leave for prompts, where one engine has both: time in each step, and blocks of the pool.
 //!
-//! The engine computes a part of each prompt in the same step as its streams' tokens. It is told how large
-//! that part may be, so that the step fits in the ITL objective. Steps that overrun are made up for.
+//! An engine that waits for orders is given one short pass after each step. Any other computes a part of each
+//! prompt in the same step as its streams' tokens, and is told how large that part may be. Either way a round
+//! fits in the ITL objective, and those that overrun are made up for.
 
 use std::mem;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use baton_policy::lending::{self, RESCUE_PASS_TIME, TimeSlices};
 use baton_protocol::{self as protocol, Class, ItlObjective, Owner, Priority, Refusal, Reserve};
 
+use super::chunks::Chunks;
 use super::decode::Decode;
 use super::prefill::Prefill;
 use super::{Action, Order, Outbox};
@@ -20,6 +22,8 @@ pub(super) struct Lender {
     limit: Option<u32>,
     /// Streams were running when the last step ended, so the time since then is a gap between tokens.
     had_streams: bool,
+    /// A pass has run since then.
+    has_lent: bool,
     pub(super) steps_lent: u64,
 }
 
@@ -38,12 +42,12 @@ impl Lender {
         (prefill, decode): (&mut Prefill, &mut Decode),
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
-        self.review(now, prefill, decode, outbox);
+        self.set_loan(now, prefill, decode);
         // The prompt's own stream takes no step until the prompt is done, and will have the same blocks.
         let class = order.account().class;
         let loan =
             decode.step_time_beside(class, Some(owner)).map(|it| self.slices.loan_beside(it));
-        prefill.set_loan(loan);
+        prefill.loan = loan;
         let has_time = loan.is_none_or(|it| it.has_room() && !self.slices.is_urgent);
         // A suspect begins beside no other request, unless there is no other worker.
         let may_share_blame =
@@ -78,7 +82,8 @@ impl Lender {
 
     /// Whether a step that ends now has had a part of a prompt.
     pub(super) fn is_lending(&self, prefill: &Prefill) -> bool {
-        prefill.computing() > 0 && self.limit != Some(0)
+        self.has_lent
+            || (!prefill.chunks.are_awaited && prefill.computing() > 0 && self.limit != Some(0))
     }
 
     /// The recent time between tokens.
@@ -88,14 +93,22 @@ impl Lender {
 
     /// Streams have had a token, in a step that may have had a part of a prompt too.
     pub(super) fn step_ended(&mut self, now: Duration, was_lent: bool, has_streams: bool) {
-        self.steps_lent += u64::from(was_lent);
+        (self.steps_lent, self.has_lent) = (self.steps_lent + u64::from(was_lent), false);
         if mem::replace(&mut self.had_streams, has_streams) && was_lent {
             self.slices.lent();
         }
         self.slices.step_ended(now);
     }
 
-    /// Gives prompts their part of the coming steps.
+    /// Tells `prefill` what the streams that have been admitted will leave it.
+    pub(super) fn set_loan(&mut self, now: Duration, prefill: &mut Prefill, decode: &Decode) {
+        prefill.rest(now);
+        self.slices.is_urgent = prefill.admitted().any(|it| it.is_urgent);
+        let step_time = decode.step_time_beside(Class::Interactive, None);
+        prefill.loan = step_time.map(|it| self.slices.loan_beside(it));
+    }
+
+    /// Gives the engine its next chunks, and as much time for them as the streams leave.
     pub(super) fn review(
         &mut self,
         now: Duration,
@@ -107,20 +120,44 @@ impl Lender {
             self.had_streams = false;
             self.slices.forgive_overruns();
         }
-        self.slices.is_urgent = prefill.admitted().any(|it| it.is_urgent);
-        let step_time = decode.step_time_beside(Class::Interactive, None);
-        prefill.set_loan(step_time.map(|it| self.slices.loan_beside(it)));
-
-        let (first, pace) = (prefill.in_turn(now).next(), prefill.cost.alone().pace());
-        let class = first.map_or(Class::Interactive, |it| it.account.class);
-        let cannot_wait = needs_the_machine(now, prefill)
-            || first.is_some_and(|it| lending::is_starved(now, &it, prefill.queue(), pace));
-        let pass_time = match decode.next_step_time(class).filter(|_| !cannot_wait) {
+        self.set_loan(now, prefill, decode);
+        let is_busy = prefill.chunks.are_awaited && prefill.computing() > 0;
+        let Some(first) = (!is_busy).then(|| prefill.in_turn(now).next()).flatten() else {
+            // The step that a later prompt finds under way must not count as its own.
+            return self.slices.pass_over_step();
+        };
+        let step_time = decode.next_step_time(first.account.class);
+        let is_pressed = decode.len() > 0 && needs_the_machine(now, prefill);
+        let is_starved = lending::is_starved(now, &first, prefill.queue(), prefill.cost.pace());
+        let full = Chunks::pass_work(&prefill.cost);
+        if prefill.chunks.are_awaited {
+            let is_pressed = is_pressed && step_time.is_some();
+            if is_pressed {
+                self.slices.forgive_overruns();
+            }
+            let work =
+                self.slices.next(now, step_time).0.map(|time| match (is_pressed, is_starved) {
+                    (true, _) => prefill.cost.work_within(RESCUE_PASS_TIME),
+                    (_, true) => full,
+                    _ => prefill.cost.work_within(time).min(full),
+                });
+            self.has_lent |= prefill.begin_pass(now, work, outbox) && step_time.is_some();
+            return;
+        }
+        let pass_time = match step_time.filter(|_| !is_pressed && !is_starved) {
             Some(step_time) => Some(self.slices.pass_time_beside(step_time).unwrap_or_default()),
             // A longer step would look like a hang, or hold up a first token.
             None => decode.suspects().next().map(|_| RESCUE_PASS_TIME),
         };
-        let token_time = prefill.cost.alone().of_one_more() * prefill.computing().max(1) as u32;
+        let work = prefill.loan.map_or(full, |it| Chunks::lent_work(it.pass_time(), &prefill.cost));
+        // The limit must be there before a chunk begins, and is then shared by all that have.
+        self.share_out(pass_time, prefill, outbox);
+        prefill.begin_pass(now, Some(work), outbox);
+        self.share_out(pass_time, prefill, outbox);
+    }
+
+    fn share_out(&mut self, pass_time: Option<Duration>, prefill: &Prefill, outbox: &mut Outbox) {
+        let token_time = prefill.cost.of_one_more() * prefill.computing().max(1) as u32;
         let tokens = |time: Duration| {
             (time.div_duration_f64(token_time) as u32).max((!time.is_zero()).into())
         };
@@ -135,5 +172,5 @@ impl Lender {
 }
 
 fn needs_the_machine(now: Duration, prefill: &Prefill) -> bool {
-    lending::needs_the_machine(now, prefill.in_turn(now), prefill.cost.alone().pace())
+    lending::needs_the_machine(now, prefill.in_turn(now), prefill.cost.pace())
 }

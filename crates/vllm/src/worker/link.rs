@@ -150,7 +150,7 @@ pub struct Cut {
 /// What comes of a job.
 #[derive(Clone, Debug, Deserialize)]
 pub enum Event {
-    /// A prompt has its cached prefix, and its pages can be asked for.
+    /// The engine has begun on a prompt, and its pages can be asked for.
     Staging {
         promise: Promise,
         cached_tokens: u32,

@@ -106,6 +106,20 @@ impl Shipments {
         load.batch = batch.if_any();
     }
 
+    pub(super) fn time_to_send(&self, tokens: usize) -> Duration {
+        self.link.page_time * tokens.div_ceil(self.block_tokens.max(1)) as u32
+    }
+
+    /// From host memory, in turns with the other loads.
+    pub(super) fn time_to_load(&self, tokens: usize) -> Duration {
+        let own = self.link.page_load_time * tokens.div_ceil(self.block_tokens.max(1)) as u32;
+        own + self.link.load_time.min(2 * own)
+    }
+
+    pub(super) fn load_time(&self) -> Duration {
+        self.link.load_time
+    }
+
     /// A page is one of the engine's blocks. Its last is always sent.
     fn shipment(&self, order: &protocol::Prefill) -> Shipment {
         let block_tokens = self.block_tokens.max(1);

@@ -1,7 +1,6 @@
 //! The first stage: prompts become pages, which leave under a decode worker's ticket.
 
 mod fetch;
-mod pages;
 mod passes;
 mod suffix;
 

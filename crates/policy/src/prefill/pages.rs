@@ -5,19 +5,20 @@
 
 use std::time::Duration;
 
-use baton_policy::{PoolSpace, ROOM_SAVED_FOR, Room};
 use baton_protocol::{Account, Class, PerClass, Priority, Refusal};
+
+use crate::{PoolSpace, ROOM_SAVED_FOR, Room};
 
 /// A prompt's part of the pool.
 #[derive(Clone, Copy)]
-pub(super) struct Holding {
-    pub(super) account: Account,
-    pub(super) priority: Priority,
-    pub(super) pages: usize,
+pub struct Holding {
+    pub account: Account,
+    pub priority: Priority,
+    pub pages: usize,
 }
 
 #[derive(Default)]
-pub(super) struct Pages(PerClass<Waiters>);
+pub struct Pages(PerClass<Waiters>);
 
 /// Who, of one class, is waiting for pages.
 #[derive(Default)]
@@ -31,7 +32,7 @@ struct Waiters {
 impl Pages {
     /// Whether there is room for `new`, of which the pool lacks `new_pages`. The streams of the other
     /// class hold `other_pages`.
-    pub(super) fn find(
+    pub fn find(
         &self,
         now: Duration,
         new: Holding,
@@ -49,7 +50,7 @@ impl Pages {
     }
 
     /// A stream is waiting for that many.
-    pub(super) fn save(&mut self, now: Duration, class: Class, pages: usize) {
+    pub fn save(&mut self, now: Duration, class: Class, pages: usize) {
         let waiters = &mut self.0[class];
         if now >= waiters.saved_until || pages >= waiters.saved {
             (waiters.saved, waiters.saved_until) = (pages, now + ROOM_SAVED_FOR);
@@ -57,7 +58,7 @@ impl Pages {
     }
 
     /// A prompt has had its last pass.
-    pub(super) fn computed(&mut self, now: Duration, prompt: Holding, pool: PoolSpace) {
+    pub fn computed(&mut self, now: Duration, prompt: Holding, pool: PoolSpace) {
         if prompt.priority == Priority::Running && 2 * prompt.pages > pool.size {
             self.0[prompt.account.class].prompts_go_first_until = now + ROOM_SAVED_FOR;
         }
