@@ -23,3 +23,4 @@ pub use baton_transfer::{Done, Job, Sabotage};
 pub use engine::Counters;
 pub use node::{Action, Node};
 pub use settings::{Settings, sealed_bytes};
+pub use shelf::read_handle;

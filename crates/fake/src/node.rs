@@ -218,7 +218,7 @@ impl<M: Memory> Node<M> {
     }
 
     #[rustfmt::skip]
-    pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+    pub fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let Counters { pass_seconds, step_seconds, pages_reused, .. } = self.counters();
         self.worker.metrics(metrics);
         self.sidecar.metrics(now, metrics);

@@ -22,7 +22,7 @@ pub(crate) struct Shelf {
 }
 
 /// The promise and the address in a handle.
-pub(crate) fn read_handle(handle: &str) -> Option<(Promise, &str)> {
+pub fn read_handle(handle: &str) -> Option<(Promise, &str)> {
     let (promise, address) = handle.split_once(' ')?;
     Some((Promise(promise.parse().ok()?), address))
 }

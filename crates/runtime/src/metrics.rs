@@ -182,7 +182,7 @@ impl Metrics {
         _ = writeln!(self.relayed, "{line}");
     }
 
-    pub(crate) fn into_text(self) -> String {
+    pub fn into_text(self) -> String {
         self.families.into_iter().map(|(_, text)| text).chain([self.relayed]).collect()
     }
 }

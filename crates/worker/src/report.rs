@@ -16,7 +16,7 @@ impl<M: Memory> Worker<M> {
     }
 
     #[rustfmt::skip]
-    pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+    pub fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let (counters, [streams, held, parked]) = (self.counters(), self.decode.stream_counts());
         self.cache.metrics(metrics);
         self.host.metrics(metrics);

@@ -1,14 +1,13 @@
 //! What admission promises must still be true when the first token reaches the client.
 
-use std::iter;
 use std::time::Duration;
 
 use baton_gateway::Code;
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_protocol::{BlockHash, Call, CallerId, Priority, Refusal, Reply, Role, TtftObjective};
-use baton_sim::rig::{Answer, Lane, Lone, Machine, Message, Rig, chat, reservation};
+use baton_sim::rig::{Answer, Lane, Lone, Machine, Message, Rig, Solo, chat, reservation};
 use baton_transport::FenceKind;
-use baton_worker::{Action, Sabotage};
+use baton_worker::Sabotage;
 
 /// Prefill can do a hundred of these prompts a second, and is offered two hundred. For the first
 /// three seconds that could be a burst.
@@ -77,17 +76,12 @@ fn a_raised_objective_gives_that_much_queue() {
 #[test]
 fn short_prompts_do_not_take_the_room_that_a_moved_stream_is_waiting_for() {
     let mut decode =
-        Machine::new(Role::Decode, 4, Profile::Quillmark, 0, Sabotage::default()).worker;
+        Solo::new(Machine::new(Role::Decode, 4, Profile::Quillmark, 0, Sabotage::default()));
     let mut refusal = |at_ms, priority, pages| {
         let reserve =
             reservation(at_ms, priority, pages * PAGE_TOKENS, vec![BlockHash([0; 16]); pages]);
-        decode.call(Duration::from_millis(at_ms), CallerId(0), Call::Reserve(reserve));
-        Vec::from_iter(iter::from_fn(|| decode.poll_action())).into_iter().find_map(|action| {
-            match action {
-                Action::Reply(_, Reply::Refused { refusal, .. }) => Some(refusal),
-                _ => None,
-            }
-        })
+        decode.now = Duration::from_millis(at_ms);
+        decode.call(CallerId(0), Call::Reserve(reserve))
     };
     assert_eq!(refusal(0, Priority::New, 2), None);
     assert_eq!(refusal(10, Priority::Running, 3), Some(Refusal::NoRoom));

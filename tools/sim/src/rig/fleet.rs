@@ -6,20 +6,21 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use baton_fake::Action;
 use baton_gateway::{self as gateway, Chat, ClientId, LinkId};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
 use baton_protocol::{CallerId, Role};
+use baton_transfer::{Action as Transfer, Sabotage};
 use baton_transport::send;
 use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
-use baton_worker::{Action, Sabotage};
 
 use super::{Answer, Lane, Lone, Message, Outlet, id_of};
 use crate::memory::CheckedMemory;
-use crate::nodes::{Machine, member};
+use crate::nodes::{Machine, member, name_of};
 
-const MEMBERS: [(&str, Role); 2] = [("prefill", Role::Prefill), ("decode", Role::Decode)];
+const ROLES: [Role; 2] = [Role::Prefill, Role::Decode];
 
 pub struct Rig {
     pub now: Duration,
@@ -33,10 +34,14 @@ pub struct Rig {
     /// How many of the NIC's copies have landed where a fence should have stopped them.
     pub(crate) stray_copies: usize,
     nic: FaultyNic<CheckedMemory>,
+    /// It takes only the prefixes that prefill fetches, and has no lanes and no faults.
+    prefill_nic: FaultyNic<CheckedMemory>,
     fence: FenceKind,
     held: Vec<Lane>,
     /// The gateway's links, by the names that their far ends have for them.
     links: BTreeMap<CallerId, (Role, LinkId)>,
+    /// The same for the sidecars' links, each with the worker that has dialled it.
+    peer_links: BTreeMap<CallerId, Role>,
     /// By the numbers that the NIC knows them by.
     outlets: Vec<Outlet>,
     broken_outlets: Vec<Outlet>,
@@ -55,11 +60,12 @@ impl Rig {
 
     pub fn behind(gateway: Lone, fence: FenceKind, pages: u32, sabotage: Sabotage) -> Self {
         let machine = |role| Machine::new(role, pages, Profile::Quillmark, 0, sabotage);
-        let decode = machine(Role::Decode);
+        let [prefill, decode] = ROLES.map(machine);
         let mut rig = Self {
             now: Duration::ZERO,
             gateway,
-            prefill: machine(Role::Prefill),
+            prefill_nic: FaultyNic::new(prefill.nic(fence), 0),
+            prefill,
             nic: FaultyNic::new(decode.nic(fence), 0),
             decode,
             in_flight: VecDeque::new(),
@@ -69,11 +75,12 @@ impl Rig {
             fence,
             held: Vec::new(),
             links: BTreeMap::new(),
+            peer_links: BTreeMap::new(),
             outlets: Vec::new(),
             broken_outlets: Vec::new(),
             serial: 0,
         };
-        let members = MEMBERS.map(|(name, role)| member(name, role));
+        let members = ROLES.map(|role| member(name_of(role), role));
         rig.gateway.handle_members(rig.now, &members);
         rig.settle();
         rig
@@ -131,10 +138,13 @@ impl Rig {
         *self.machine(role) =
             Machine::new(role, pages, Profile::Quillmark, seed, Sabotage::default());
         self.broken_outlets.retain(|outlet| outlet.0 != role);
-        if role == Role::Decode {
-            self.replace_nic();
+        match role {
+            Role::Decode => self.replace_nic(),
+            _ => self.prefill_nic = FaultyNic::new(self.prefill.nic(self.fence), 0),
         }
         self.in_flight.retain(|message| message.lane() != Lane::To(role));
+        self.in_flight.retain(|message| !matches!(*message, Message::Ask(to, ..) if to == role));
+        self.break_peer_links();
         self.break_link(role);
     }
 
@@ -146,16 +156,30 @@ impl Rig {
         self.settle();
     }
 
+    /// Each end hears of it at once, but only after the calls that are on their way there.
+    pub fn break_peer_links(&mut self) {
+        for (caller, from) in std::mem::take(&mut self.peer_links) {
+            let now = self.now;
+            self.machine(from).worker.link_lost(now, name_of(other(from)), "it broke");
+            self.post(Message::Ask(other(from), caller, None));
+        }
+        self.settle();
+    }
+
     pub fn run_ms(&mut self, milliseconds: u64) {
         let end = self.now + Duration::from_millis(milliseconds);
         self.settle();
         while self.now < end {
             let wakes =
                 [&self.prefill, &self.decode].map(|it| [it.worker.wake_at(), it.sender.wake_at()]);
-            let wakes = wakes.into_iter().flatten().chain([self.nic.wake_at()]);
+            let wakes = wakes
+                .into_iter()
+                .flatten()
+                .chain([&self.nic, &self.prefill_nic].map(FaultyNic::wake_at));
             let next = wakes.flatten().fold(self.gateway.wake_at(), Duration::min);
             self.now = next.clamp(self.now, end);
             self.nic.tick(self.now);
+            self.prefill_nic.tick(self.now);
             self.stray_copies += self.decode.audit_nic();
             for machine in [&mut self.decode, &mut self.prefill] {
                 machine.sender.tick(self.now);
@@ -230,7 +254,7 @@ impl Rig {
             let Some(next) = self.in_flight.iter().position(is_free) else { return };
             let message = self.in_flight.remove(next).expect("it was just found");
             self.deliver(message);
-            self.stray_copies += self.decode.audit_nic();
+            self.stray_copies += self.decode.audit_nic() + self.prefill.audit_nic();
         }
     }
 
@@ -244,6 +268,15 @@ impl Rig {
                     self.gateway.handle_reply(now, link, reply);
                 }
             }
+            Message::Ask(role, caller, Some(call)) => {
+                self.machine(role).worker.call(now, caller, call)
+            }
+            Message::Ask(role, caller, None) => self.machine(role).worker.hang_up(now, caller),
+            Message::Answer(role, caller, reply) => {
+                if let Some(&to) = self.peer_links.get(&caller) {
+                    self.machine(to).worker.reply(now, name_of(role), reply);
+                }
+            }
             Message::Job(role) => self.machine(role).run_job(now, 0),
             Message::Room(outlet) => self.empty_outlet(outlet),
             Message::Packet(outlet, bytes) => {
@@ -251,7 +284,12 @@ impl Rig {
                     && !self.broken_outlets.contains(&outlet)
                 {
                     let number = self.outlets.iter().rposition(|&it| it == outlet);
-                    self.nic.receive(now, number.expect("it was connected") as u64, packet);
+                    let nic = if outlet.0 == Role::Prefill {
+                        &mut self.nic
+                    } else {
+                        &mut self.prefill_nic
+                    };
+                    nic.receive(now, number.expect("it was connected") as u64, packet);
                 }
             }
             Message::Command(command) => self.nic.command(now, command),
@@ -309,35 +347,65 @@ impl Rig {
     }
 
     fn collect_from(&mut self, role: Role, messages: &mut Vec<Message>) {
-        let Self { now, prefill, decode, outlets, .. } = self;
-        let Machine { worker, sender, jobs, .. } =
-            if role == Role::Prefill { prefill } else { decode };
+        let now = self.now;
         loop {
-            for action in Vec::from_iter(sender.actions()) {
+            for action in Vec::from_iter(self.machine(role).sender.actions()) {
                 match action {
                     send::Action::Connect(id, _) => {
-                        outlets.push(Outlet(role, id));
+                        self.outlets.push(Outlet(role, id));
                         messages.push(Message::Room(Outlet(role, id)));
                     }
                     send::Action::Flush(id) => messages.push(Message::Room(Outlet(role, id))),
-                    send::Action::Disconnect(id) => sender.closed(id),
+                    send::Action::Disconnect(id) => self.machine(role).sender.closed(id),
                 }
             }
-            sender.events().for_each(|event| worker.send_event(*now, event));
-            match worker.poll_action() {
-                Some(Action::Reply(caller, reply)) => {
-                    messages.push(Message::Reply(role, caller, reply))
-                }
-                Some(Action::Job(job)) => {
-                    jobs.push_back(job);
-                    messages.push(Message::Job(role));
-                }
-                Some(Action::Send(command)) => sender.command(*now, command),
-                Some(Action::Nic(command)) => messages.push(Message::Command(command)),
-                Some(Action::ReplaceNic) => messages.push(Message::NicExit),
-                None => return,
+            if role == Role::Prefill {
+                self.prefill_nic.events().for_each(|it| self.prefill.worker.nic_event(now, it));
             }
+            let Machine { worker, sender, .. } = self.machine(role);
+            sender.events().for_each(|event| worker.send_event(now, event));
+            let Some(action) = worker.poll_action() else { return };
+            messages.extend(self.carry_out_for(role, action));
         }
+    }
+
+    fn carry_out_for(&mut self, role: Role, action: Action) -> Option<Message> {
+        let now = self.now;
+        let link = self.peer_links.iter().find_map(|(&it, &from)| (from == role).then_some(it));
+        match action {
+            Action::Transfer(Transfer::Reply(caller, reply)) => {
+                return Some(match self.peer_links.contains_key(&caller) {
+                    true => Message::Answer(role, caller, reply),
+                    false => Message::Reply(role, caller, reply),
+                });
+            }
+            Action::Transfer(Transfer::Job(job)) => {
+                self.machine(role).jobs.push_back(job);
+                return Some(Message::Job(role));
+            }
+            Action::Transfer(Transfer::Send(command)) => {
+                self.machine(role).sender.command(now, command)
+            }
+            Action::Transfer(Transfer::Nic(command)) if role == Role::Prefill => {
+                self.prefill_nic.command(now, command)
+            }
+            Action::Transfer(Transfer::Nic(command)) => return Some(Message::Command(command)),
+            Action::Transfer(Transfer::ReplaceNic) => return Some(Message::NicExit),
+            Action::Dial(address) if *address == *name_of(other(role)) => {
+                let caller = CallerId(self.next_serial());
+                self.peer_links.insert(caller, role);
+            }
+            Action::Dial(address) => self.machine(role).worker.link_lost(now, &address, "refused"),
+            Action::Call(address, call) if *address == *name_of(other(role)) => {
+                return Some(Message::Ask(other(role), link?, Some(call)));
+            }
+            Action::HangUp(address) if *address == *name_of(other(role)) => {
+                self.peer_links.remove(&link?);
+                return Some(Message::Ask(other(role), link?, None));
+            }
+            Action::Call(..) | Action::HangUp(_) => {}
+        }
+        None
     }
 
     fn carry_out(&mut self, action: gateway::Action) -> Option<Message> {
@@ -347,7 +415,7 @@ impl Rig {
         };
         match action {
             gateway::Action::Dial(link, address) => {
-                let Some(&(_, role)) = MEMBERS.iter().find(|(name, _)| **name == *address) else {
+                let Some(role) = ROLES.into_iter().find(|&it| *name_of(it) == *address) else {
                     self.gateway.handle_link_down(self.now, link, true);
                     return None;
                 };
@@ -384,4 +452,8 @@ impl Rig {
         self.serial += 1;
         self.serial
     }
+}
+
+fn other(role: Role) -> Role {
+    if role == Role::Prefill { Role::Decode } else { Role::Prefill }
 }

@@ -11,6 +11,9 @@ pub enum Lane {
     To(Role),
     /// That node's replies.
     From(Role),
+    /// One sidecar's calls to the other, and that one's replies.
+    Asks,
+    Answers,
     /// Held, prefill's connection has no room, so its pages cannot leave.
     Socket,
     /// Held, pages have left prefill and have not reached the NIC.
@@ -31,6 +34,10 @@ pub enum Message {
     Call(Role, CallerId, Call),
     HangUp(Role, CallerId),
     Reply(Role, CallerId, Reply),
+    /// To that worker's sidecar, from the other's. `None` is a hang-up.
+    Ask(Role, CallerId, Option<Call>),
+    /// From that worker's sidecar.
+    Answer(Role, CallerId, Reply),
     /// Prefill's connection can take more bytes.
     Room(Outlet),
     Packet(Outlet, Vec<u8>),
@@ -41,7 +48,7 @@ pub enum Message {
     NicExit,
 }
 
-/// A worker's connection to the NIC.
+/// A worker's connection to the other's NIC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outlet(pub Role, pub ConnectionId);
 
@@ -50,6 +57,8 @@ impl Message {
         match *self {
             Self::Call(role, ..) | Self::HangUp(role, _) => Lane::To(role),
             Self::Reply(role, ..) => Lane::From(role),
+            Self::Ask(..) => Lane::Asks,
+            Self::Answer(..) => Lane::Answers,
             Self::Room(_) => Lane::Socket,
             Self::Packet(..) => Lane::Writes,
             Self::Job(role) => Lane::Jobs(role),

@@ -1,15 +1,26 @@
-//! One worker alone. The test plays its gateways and its sender, and its NIC is perfect.
+//! One worker alone. The test plays its gateways and its sender. Its NIC is perfect, and so is the worker
+//! at the other end of each attempt, which has all the pages that it is asked for, and asks for all that are staged.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Profile, pages_for};
-use baton_protocol::{AttemptId, Call, CallerId, Refusal, Reply, Reserve, Role, TokenId};
+use baton_fake::{Action, read_handle};
+use baton_model::{PAGE_TOKENS, Profile, pages_for};
+use baton_protocol::{
+    AttemptId, BlockHash, Call, CallerId, Refusal, Reply, Reserve, Role, TokenId,
+};
+use baton_transfer::{Action as Transfer, Sabotage};
 use baton_transport::verbs::{Command, Epoch, Event};
 use baton_transport::{Memory, send};
-use baton_worker::{Action, Sabotage};
 
-use super::order;
+use rustc_hash::FxHashMap;
+
+use super::{destination, order};
+use crate::either::IS_ONE;
 use crate::nodes::Machine;
+
+/// The sidecar at the other end.
+const PEER: CallerId = CallerId(1 << 32);
 
 pub struct Solo {
     pub now: Duration,
@@ -17,17 +28,46 @@ pub struct Solo {
     /// All that it has said, but for its load.
     pub replies: Vec<Reply>,
     pub sends: Vec<send::Command>,
+    /// How many pages the ticket of each stream had.
+    pub pages_pulled: BTreeMap<AttemptId, usize>,
+    /// What the other end has, and what it is to ask for.
+    far_pages: FxHashMap<BlockHash, Vec<u8>>,
+    wanted: BTreeMap<AttemptId, Vec<BlockHash>>,
+    /// The stream that was last given a handle.
+    pulling: Option<AttemptId>,
+    /// What the worker's own sidecar says of itself, which is what it wants to hear of another.
+    welcome: Option<Reply>,
 }
 
 impl Solo {
     pub fn new(machine: Machine) -> Self {
-        Self { now: Duration::ZERO, machine, replies: Vec::new(), sends: Vec::new() }
+        let mut solo = Self {
+            now: Duration::ZERO,
+            machine,
+            replies: Vec::new(),
+            sends: Vec::new(),
+            pages_pulled: BTreeMap::new(),
+            far_pages: FxHashMap::default(),
+            wanted: BTreeMap::new(),
+            pulling: None,
+            welcome: None,
+        };
+        solo.call(PEER, Call::HelloFromSidecar);
+        solo
     }
 
     /// Returns its refusal, if there is one. Jobs wait until they are run.
     pub fn call(&mut self, caller: CallerId, call: Call) -> Option<Refusal> {
+        match &call {
+            Call::Prefill(order) => _ = self.wanted.insert(order.attempt, order.blocks.clone()),
+            Call::HandOff { attempt, sequence: Some(it), .. } => {
+                _ = self.wanted.insert(*attempt, it.blocks.clone())
+            }
+            Call::Abort(_) => self.machine.worker.call(self.now, PEER, call.clone()),
+            _ => {}
+        }
         self.machine.worker.call(self.now, caller, call);
-        self.settle_with(&[])
+        self.settle()
     }
 
     /// If it is admitted, those of the `sealed` pages that the worker lacks arrive at once.
@@ -37,12 +77,22 @@ impl Solo {
         reserve: Reserve,
         sealed: &[Vec<u8>],
     ) -> Option<Refusal> {
-        self.machine.worker.call(self.now, caller, Call::Reserve(reserve));
-        self.settle_with(sealed)
+        let attempt = reserve.attempt;
+        for (&name, page) in reserve.blocks.iter().rev().zip(sealed.iter().rev()) {
+            self.far_pages.entry(name).or_default().clone_from(page);
+        }
+        self.pulling = Some(attempt);
+        if !*IS_ONE {
+            self.machine.worker.call(self.now, caller, Call::Reserve(reserve));
+            return self.settle_with(sealed);
+        }
+        let (prompt, log, handle) = (Vec::new(), Vec::new(), "0 far".into());
+        let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: false };
+        self.call(caller, Call::Reserve(reserve)).or_else(|| self.call(caller, pull))
     }
 
-    pub fn settle(&mut self) {
-        self.settle_with(&[]);
+    pub fn settle(&mut self) -> Option<Refusal> {
+        self.settle_with(&[])
     }
 
     /// Runs jobs as they come, and wakes the worker when it asks.
@@ -88,26 +138,60 @@ impl Solo {
     }
 
     fn settle_with(&mut self, sealed: &[Vec<u8>]) -> Option<Refusal> {
-        let (Machine { worker, memory, jobs, .. }, mut refused) = (&mut self.machine, None);
-        while let Some(action) = worker.poll_action() {
+        let (now, mut refused) = (self.now, None);
+        while let Some(action) = self.machine.worker.poll_action() {
+            let Machine { worker, memory, jobs, .. } = &mut self.machine;
             match action {
-                Action::Reply(_, Reply::Load(_)) => {}
-                Action::Reply(_, Reply::Refused { refusal, .. }) => refused = Some(refusal),
-                Action::Reply(_, reply) => self.replies.push(reply),
-                Action::Job(job) => jobs.push_back(job),
-                Action::Send(command) => self.sends.push(command),
-                Action::Nic(Command::Bind { ticket, .. }) => {
+                Action::Transfer(Transfer::Reply(caller, reply)) => match reply {
+                    Reply::Refused { refusal, .. } => refused = Some(refusal),
+                    Reply::Welcome(_) if caller == PEER => self.welcome = Some(reply),
+                    Reply::Accepted { .. } | Reply::Progress { .. } if caller == PEER => {}
+                    Reply::Load(_) => {}
+                    reply => self.hear(reply),
+                },
+                Action::Transfer(Transfer::Job(job)) => jobs.push_back(job),
+                Action::Transfer(Transfer::Send(command)) => self.sends.push(command),
+                Action::Transfer(Transfer::Nic(Command::Bind { ticket, .. })) => {
                     let key = ticket.key;
-                    worker.nic_event(self.now, Event::Bound { key, epoch: Epoch::NONE });
-                    for (&page, bytes) in ticket.pages.iter().rev().zip(sealed.iter().rev()) {
-                        memory.for_nic().write(page, 0, bytes);
+                    self.pages_pulled
+                        .extend(self.pulling.take().map(|it| (it, ticket.pages.len())));
+                    worker.nic_event(now, Event::Bound { key, epoch: Epoch::NONE });
+                    if !*IS_ONE {
+                        for (&page, bytes) in ticket.pages.iter().rev().zip(sealed.iter().rev()) {
+                            memory.for_nic().write(page, 0, bytes);
+                        }
+                        worker.nic_event(now, Event::Closed { key, complete: true });
                     }
-                    worker.nic_event(self.now, Event::Closed { key, complete: true });
                 }
-                Action::Nic(_) | Action::ReplaceNic => unreachable!("no ticket stays open"),
+                Action::Transfer(_) => unreachable!("no ticket stays open"),
+                Action::Call(peer, Call::HelloFromSidecar) => {
+                    worker.reply(now, &peer, self.welcome.clone().expect("it was greeted"))
+                }
+                Action::Call(_, Call::SendPages { blocks, destination, .. }) => {
+                    let ticket = destination.ticket;
+                    for (&page, name) in ticket.pages.iter().zip(&blocks) {
+                        memory.for_nic().write(page, 0, &self.far_pages[name]);
+                    }
+                    worker.nic_event(now, Event::Closed { key: ticket.key, complete: true });
+                }
+                Action::Dial(_) | Action::Call(..) | Action::HangUp(_) => {}
             }
         }
         refused
+    }
+
+    fn hear(&mut self, reply: Reply) {
+        if let Reply::Staging { attempt, handle, .. }
+        | Reply::Staged { attempt, handle, .. }
+        | Reply::HandedOff { attempt, handle } = &reply
+            && let Some(blocks) = self.wanted.remove(attempt)
+        {
+            let (attempt, promise) = (*attempt, read_handle(handle).map(|it| it.0));
+            let destination = destination(blocks.len() * PAGE_TOKENS);
+            let ask = Call::SendPages { attempt, blocks, destination, promise };
+            self.machine.worker.call(self.now, PEER, ask);
+        }
+        self.replies.push(reply);
     }
 }
 

@@ -6,6 +6,7 @@ mod gateway;
 #[cfg(test)]
 pub(crate) mod mistakes;
 mod nic;
+mod peers;
 mod replica;
 mod replica_links;
 mod sampler;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use callers::{Callers, Heard};
 pub(crate) use gateway::GatewayShell;
 pub(crate) use nic::NicShell;
+use peers::{FromPeer, Peers};
 pub(crate) use replica::ReplicaShell;
 pub(crate) use replica_links::replica_address;
 use replica_links::{LinkEvent, ReplicaLinks};
@@ -99,21 +101,22 @@ impl Shell {
                 ..Hits::default()
             },
             Self::Worker(shell) => {
-                let counters = shell.machine.worker.counters();
+                let counters = shell.machine.counters();
+                let count = |name| counters(name) as u64;
                 let transfers = shell.machine.worker.transfer_counters();
                 Hits {
                     tickets_quarantined: transfers.tickets_quarantined,
                     stale_writes_refused: transfers.stale_writes_refused,
-                    streams_preempted: counters.streams_preempted,
-                    streams_migrated: counters.streams_migrated,
-                    streams_adopted: counters.streams_adopted,
-                    pages_reused: counters.pages_reused,
+                    streams_preempted: count("streams_preempted"),
+                    streams_migrated: count("streams_sent_away"),
+                    streams_adopted: count("streams_unparked"),
+                    pages_reused: count("pages_reused"),
                     pages_sent: transfers.pages_sent,
-                    pages_fetched: counters.pages_served,
+                    pages_fetched: count("pages_served"),
                     host_pages_saved: transfers.host_pages_saved,
                     host_pages_loaded: transfers.host_pages_loaded,
                     host_seal_failures: shell.machine.worker.host_seal_failures(),
-                    passes_lent: counters.passes_lent,
+                    passes_lent: count("passes_lent"),
                     nic_restarts: transfers.nic_restarts,
                     seal_failures: shell.machine.worker.seal_failures(),
                     ..Hits::default()

@@ -3,14 +3,16 @@
 use std::mem;
 use std::time::Duration;
 
+use baton_fake::Action;
 use baton_protocol::Reply;
+use baton_transfer::Action as Transfer;
 use baton_transport::send::{self, ConnectionId};
 use baton_transport::{FaultyNic, FenceKind};
-use baton_worker::{Action, Settings, sealed_bytes};
+use baton_worker::{Settings, sealed_bytes};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::{Callers, Heard, NicShell};
+use super::{Callers, FromPeer, Heard, NicShell, Peers};
 use crate::conditions::Scale;
 use crate::events::{Frame, Input};
 use crate::faults::Operation;
@@ -31,6 +33,7 @@ pub(crate) struct WorkerShell {
     verbs: Option<Socket>,
     has_lost_nic: bool,
     callers: Callers,
+    peers: Peers,
     sockets: FxHashMap<ConnectionId, Socket>,
     writers: FxHashMap<Socket, Writer>,
     /// Taken from the pool in this round, to be sent at its end.
@@ -51,7 +54,7 @@ struct Writer {
 impl WorkerShell {
     pub(crate) fn new(
         me: ProcessId,
-        settings: Settings,
+        (settings, address): (Settings, std::sync::Arc<str>),
         setup: &Setup,
         network: &mut Network,
     ) -> Self {
@@ -59,13 +62,14 @@ impl WorkerShell {
         let memory = CheckedMemory::new(setup.pages(me), sealed_bytes(settings.layout), true);
         let memory = memory.with_padding(padding_bytes);
         Self {
-            machine: Machine::on(settings, memory, burst_bytes, network.random.random())
+            machine: Machine::on(settings, address, memory, burst_bytes, network.random.random())
                 .with_host_pages(setup.host_pages),
             me,
             nic: setup.nic_of(me),
             verbs: None,
             has_lost_nic: false,
             callers: Callers::default(),
+            peers: Peers::default(),
             sockets: FxHashMap::default(),
             writers: FxHashMap::default(),
             filled: Vec::new(),
@@ -95,6 +99,13 @@ impl WorkerShell {
             Input::Job(job) => {
                 self.machine.run(now, job);
                 assert_eq!(self.machine.unpinned_uses, 0, "a job used a page that had no pin");
+            }
+            Input::Frame(socket, frame) if self.peers.has(socket) => {
+                match self.peers.hear(socket, frame) {
+                    Some(FromPeer::Reply(peer, reply)) => worker.reply(now, &peer, *reply),
+                    Some(FromPeer::Lost(peer)) => worker.link_lost(now, &peer, "it broke"),
+                    None => {}
+                }
             }
             Input::Writable(socket) | Input::Frame(socket, Frame::Connected) => self.fill(socket),
             Input::Frame(socket, Frame::Acknowledged(bytes)) => {
@@ -137,6 +148,7 @@ impl WorkerShell {
 
     pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
         self.callers.settle(network);
+        self.peers.settle(network);
         for (socket, bytes) in self.filled.drain(..) {
             if network.send_bytes(socket, bytes) {
                 network.post(self.me, Duration::ZERO, Input::Writable(socket));
@@ -146,7 +158,7 @@ impl WorkerShell {
         loop {
             self.settle_sender(network);
             let Some(action) = self.machine.worker.poll_action() else { break };
-            if let Action::Reply(_, Reply::Step(step)) = &action {
+            if let Action::Transfer(Transfer::Reply(_, Reply::Step(step))) = &action {
                 self.step_frames += 1;
                 streams += step.runs.len();
             }
@@ -163,18 +175,25 @@ impl WorkerShell {
 
     fn carry_out(&mut self, action: Action, network: &mut Network) {
         match action {
-            Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
-            Action::Job(job) => {
+            Action::Transfer(Transfer::Reply(caller, reply)) => {
+                self.callers.reply(caller, reply, network)
+            }
+            Action::Transfer(Transfer::Job(job)) => {
                 let delay = network.jitter();
                 network.post(self.me, delay, Input::Job(job));
             }
-            Action::Send(command) => self.machine.sender.command(self.now, command),
-            Action::Nic(command) => {
+            Action::Transfer(Transfer::Send(command)) => {
+                self.machine.sender.command(self.now, command)
+            }
+            Action::Transfer(Transfer::Nic(command)) => {
                 if let Some(socket) = self.verbs {
                     network.send(socket, Frame::Command(command));
                 }
             }
-            Action::ReplaceNic => self.has_lost_nic = true,
+            Action::Transfer(Transfer::ReplaceNic) => self.has_lost_nic = true,
+            Action::Dial(peer) => self.peers.dial(self.me, peer, network),
+            Action::Call(peer, call) => self.peers.call(&peer, call, network),
+            Action::HangUp(peer) => self.peers.hang_up(&peer, network),
         }
     }
 

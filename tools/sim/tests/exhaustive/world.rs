@@ -249,7 +249,7 @@ impl<'a> World<'a> {
             }
             self.seen.events.push_back(event);
         }
-        while let Some(action) = self.decode.worker.poll_action() {
+        while let Some(baton_fake::Action::Transfer(action)) = self.decode.worker.poll_action() {
             let requests = &mut self.seen.requests;
             match action {
                 Action::Nic(command) => {

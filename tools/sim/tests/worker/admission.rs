@@ -8,20 +8,18 @@ use baton_protocol::{
     AttemptId, Call, Class, Failure, FirstTokenLimit, ItlObjective, Prefill, Priority, Refusal,
     Reply, Reserve, Role, Tenant,
 };
-use baton_sim::rig::{Solo, order, sealed_pages, worker_settings};
+use baton_sim::rig::{Machine, Solo, order, sealed_pages, worker_settings};
 use baton_transport::send::ConnectionId;
-use baton_worker::{Settings, Worker};
+use baton_worker::Settings;
 
 use crate::{GATEWAY, Request, failures, worker};
 
 const HOG: u8 = 1;
 
 fn elastic_worker(pages: u32) -> Solo {
-    let mut decode = worker(Role::Decode, pages);
     let settings =
         Settings { is_elastic: true, ..worker_settings(Role::Decode, Profile::Quillmark) };
-    decode.machine.worker = Worker::new(settings, decode.machine.memory.clone(), [0; 32]);
-    decode
+    Solo::new(Machine::with(settings, pages, 0))
 }
 
 /// Sends the hog's requests until one is refused. Returns how many were not.
@@ -126,7 +124,7 @@ fn a_popular_tenant_is_refused_first_and_is_not_slowed_while_that_leaves_room() 
     let refused = (0..600).map(skewed).filter(|it| it.send_to(&mut decode).is_some());
     assert_eq!(Vec::from_iter(refused.take(2).map(|it| it.tenant)), [0, 0]);
     decode.run_ms(500);
-    assert_eq!(decode.machine.worker.counters().streams_held_back, 0);
+    assert_eq!(decode.machine.counters()("streams_held_back"), 0.0);
 }
 
 #[test]
@@ -241,7 +239,7 @@ fn plain_overload_harms_no_stream_that_was_admitted() {
     let refused = (0..600).filter_map(|number| request(number).send_to(&mut decode)).count();
     decode.run_ms(200);
     assert!((100..120).contains(&refused), "{refused}");
-    assert_eq!(decode.machine.worker.counters().streams_held_back, 0);
+    assert_eq!(decode.machine.counters()("streams_held_back"), 0.0);
 }
 
 #[test]
@@ -260,11 +258,10 @@ fn a_worker_that_limps_takes_few_streams_but_not_none() {
 
 /// How many short streams a fresh worker with those settings admits.
 fn room(slowdown: f64, objective_ms: u64) -> usize {
-    let mut decode = worker(Role::Decode, 4000);
     let itl_objective = ItlObjective(Duration::from_millis(objective_ms));
     let settings =
         Settings { slowdown, itl_objective, ..worker_settings(Role::Decode, Profile::Quillmark) };
-    decode.machine.worker = Worker::new(settings, decode.machine.memory.clone(), [0; 32]);
+    let mut decode = Solo::new(Machine::with(settings, 4000, 0));
     (0..).take_while(|&number| Request::new(number, 1, 9).send_to(&mut decode).is_none()).count()
 }
 
@@ -309,7 +306,7 @@ fn a_giant_prompt_makes_no_other_tenant_busy_or_late() {
         let sent = prefill.replies.iter().filter(|reply| matches!(reply, Reply::Sent { .. }));
         assert!(sent.count() as u64 + 3 >= number);
     }
-    assert_eq!(prefill.machine.worker.counters().prompts_deferred, 1);
+    assert_eq!(prefill.machine.counters()("prompts_deferred"), 1.0);
 }
 
 #[test]
@@ -326,7 +323,7 @@ fn a_prompt_that_gives_way_is_done_within_its_limit_in_steady_overload() {
         prefill.run_ms(50);
         end_transfers(&mut prefill);
     }
-    assert!(prefill.machine.worker.counters().prompts_deferred > 0);
+    assert!(prefill.machine.counters()("prompts_deferred") > 0.0);
     assert!(
         prefill.replies.iter().any(|it| matches!(it, Reply::Sent { attempt: AttemptId(0), .. }))
     );

@@ -59,13 +59,7 @@ impl Request {
 
     /// How many of its pages the worker had already.
     fn held_pages(&self, decode: &Solo) -> usize {
-        let ticket = decode.replies.iter().rev().find_map(|reply| match reply {
-            Reply::Granted { attempt, destination } if *attempt == self.attempt() => {
-                Some(&destination.ticket)
-            }
-            _ => None,
-        });
-        pages_for(self.prompt.len()) - ticket.expect("it was admitted").pages.len()
+        pages_for(self.prompt.len()) - decode.pages_pulled[&self.attempt()]
     }
 }
 
