@@ -2,7 +2,6 @@
 //! step, and sleeps for as long as its profile says that takes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, Profile, pages_for};
@@ -56,8 +55,7 @@ pub(crate) struct Engine {
 /// A stream whose pages are on their way.
 struct Pull {
     tokens: usize,
-    /// None for a sample.
-    limit: Option<Limit>,
+    limit: Limit,
 }
 
 #[derive(Clone, Copy)]
@@ -145,10 +143,10 @@ impl Engine {
         }
         let Some(Pull { tokens, limit }) = self.pulls.remove(&job) else { return };
         let (pins, cache) = (sidecar.take(now, id), &mut sidecar.cache);
-        let Some(limit) = limit.filter(|_| matches!(answer, Answer::Pages { .. })) else {
+        if let Answer::Failed { .. } = answer {
             cache.pool.release(pins);
             return self.events.push((job, Event::Failed));
-        };
+        }
         let mut sequence = Sequence::default();
         if sequence.load(cache, pins).is_ok() && sequence.tokens() == tokens {
             return self.streams.join(now, job, sequence, limit);
@@ -256,7 +254,7 @@ impl Engine {
         let fits = |tokens: usize, blocks: &[BlockHash]| {
             (pages_for(tokens) == blocks.len() && (1..=size).contains(&blocks.len())).then_some(())
         };
-        let (pull, blocks, handle): (_, Arc<[_]>, _) = match request {
+        let (pull, blocks, handle) = match request {
             Request::Prefill { tokens, blocks, holder, first_chunk, is_spare, .. } => {
                 fits(tokens.len(), &blocks)?;
                 let prompt = Prompt::new(tokens, blocks, is_spare, self.shelf.promise());
@@ -272,12 +270,9 @@ impl Engine {
             Request::Decode { blocks, length, max_tokens, sampling, handle: Some(it), .. } => {
                 let limit =
                     Limit { tokens_left: max_tokens.max(1), ignore_eos: sampling.ignore_eos };
-                (Pull { tokens: length as usize, limit: Some(limit) }, blocks, it)
+                (Pull { tokens: length as usize, limit }, blocks, it)
             }
-            Request::FetchSample { handle } => {
-                let (tokens, block) = Request::SAMPLE;
-                (Pull { tokens: tokens.len(), limit: None }, [block].into(), handle)
-            }
+            Request::FetchSample { .. } => return None,
         };
         fits(pull.tokens, &blocks)?;
         let (promise, source) = read_handle(&handle)?;

@@ -96,6 +96,7 @@ impl Settings {
             may_overrun: sidecar.cache.modelled_page_bytes() > PageLayout::default().page_bytes(),
             is_plaintext: self.encryption == Encryption::Off,
             is_rdma: self.transport == Transport::Rdma,
+            dials_nics: true,
             pass_cost: Cost::new(WORK.pass_overhead(), token_work, pass_attention, pace),
             step_cost: Cost::new(WORK.step(0, 0), stream_work, step_attention, pace),
             tier: Tier {

@@ -1,6 +1,8 @@
 //! A node on real sockets and threads, with a real NIC process beside it.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
@@ -10,7 +12,7 @@ use baton_transfer::devices::{Devices, Event, Host, Supervisor};
 use baton_transport::process::Setup;
 use baton_transport::{FenceKind, SharedMemory, rdma, verbs};
 use baton_vllm::peers::{Dialler, Peers};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, task::JoinHandle};
 
 use crate::node::{Action, Node};
 use crate::settings::{Settings, sealed_bytes};
@@ -33,6 +35,8 @@ pub struct NodeShell {
     devices: Devices,
     allow_faults: bool,
     peers: Peers,
+    /// Of other workers' NICs, one at a time for each.
+    dials: BTreeMap<Arc<str>, JoinHandle<()>>,
 }
 
 pub fn start(options: Options) -> io::Result<(Driver<NodeShell>, Supervisor)> {
@@ -53,13 +57,21 @@ pub fn start(options: Options) -> io::Result<(Driver<NodeShell>, Supervisor)> {
     let peers = Peers::new(secret.clone());
     let setup = Setup { address, incarnation, page_bytes, fence, secret, encryption, rdma };
     let (devices, supervisor) = Devices::start(&memory, setup, nic_listener)?;
-    let shell = NodeShell { node, callers, devices, allow_faults, peers };
+    let shell = NodeShell { node, callers, devices, allow_faults, peers, dials: BTreeMap::new() };
     Ok((Driver::start(shell)?, supervisor))
 }
 
 impl NodeShell {
     fn poll_nic(&mut self, now: Duration) -> Vec<(Duration, verbs::Event)> {
         self.devices.poll_nic(now, self.node.is_stepping())
+    }
+
+    /// The NIC tells its own worker, so a dial that reaches another's proves nothing.
+    fn dial_nic(&mut self, address: Arc<str>) {
+        self.dials.retain(|_, dial| !dial.is_finished());
+        self.dials
+            .entry(address.clone())
+            .or_insert_with(|| tokio::spawn(self.devices.greet(address)));
     }
 
     fn carry_out_all(&mut self, now: Duration) {
@@ -137,6 +149,9 @@ impl Callee for NodeShell {
     }
 
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        if let Call::DialNic(address) = &call {
+            self.dial_nic(address.clone());
+        }
         self.node.call(now, caller, call);
     }
 

@@ -123,6 +123,7 @@ impl Vllm {
             may_overrun: true,
             is_plaintext: false,
             is_rdma: false,
+            dials_nics: false,
             block_tokens: 16,
             streams_max: 256,
             takes_whole_prompts: false,

@@ -116,9 +116,16 @@ pub struct Capabilities {
     /// Its engine's costs are only estimates, and so is its word that an attempt is making progress.
     #[n(82)]
     pub is_measured: Option<bool>,
+    /// It takes [`crate::Call::DialNic`], and so needs no sample to prove a path.
+    #[n(83)]
+    pub dials_nics: Option<bool>,
 }
 
 impl Capabilities {
+    pub fn needs_samples(self) -> bool {
+        self.pulls && self.dials_nics != Some(true)
+    }
+
     pub fn is_measured(self) -> bool {
         self.is_measured == Some(true)
     }

@@ -185,7 +185,7 @@ pub enum Event {
 impl Request {
     /// The shortest prompt that every engine takes, and its salt. A recurrent model's prefill stops one token
     /// early, and vLLM for CPU dies if its first step has only one. It fills no block, so no cache has it.
-    pub const SAMPLE: ([TokenId; 3], BlockHash) = ([TokenId(0); 3], BlockHash([0; 16]));
+    pub(super) const SAMPLE: ([TokenId; 3], BlockHash) = ([TokenId(0); 3], BlockHash([0; 16]));
 
     /// A prompt that is computed all at once.
     pub(super) fn prompt(tokens: Vec<TokenId>, salt: BlockHash) -> Self {

@@ -418,6 +418,7 @@ mod tests {
             may_overrun: true,
             is_plaintext: false,
             is_rdma: false,
+            dials_nics: false,
             block_tokens: 1,
             footprint: Default::default(),
             streams_max: 1,

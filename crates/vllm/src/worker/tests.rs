@@ -52,6 +52,7 @@ fn engine(streams_max: usize) -> Engine {
         may_overrun: true,
         is_plaintext: false,
         is_rdma: false,
+        dials_nics: false,
         block_tokens: 10,
         footprint: Footprint::default(),
         streams_max,
