@@ -1,6 +1,7 @@
 """Holds each of a worker's prompts to the tokens that it has been allowed, so that the worker orders them.
 
 A prompt that waits keeps its blocks and its place in the batch, until another request lacks either.
+A stream that is held back keeps both.
 The connector alone does not load this.
 """
 
@@ -20,6 +21,8 @@ class Chunks:
         self._under_way: set[Request] = set()
         # How many of each prompt's tokens a step may have, beside streams.
         self._lent: int | None = None
+        # The streams that steps leave out. One that is paused would hold up all that wait behind it.
+        self._held: set[Request] = set()
         self._lacked_blocks = False
         # It has this name from 0.36 on.
         name = "_clip_prefill_chunk_end"
@@ -34,6 +37,8 @@ class Chunks:
         step = scheduler.block_size if is_recurrent else step
 
         def clip_chunk(request: Request, computed: int, wanted: int) -> Any:
+            if request in self._held and request.status == RequestStatus.RUNNING:
+                return 0
             if (allowed := self._allowed.get(request)) is None:
                 return clip(request, computed, wanted)
             allowed = allowed if self._lent is None else min(allowed, self._lent)
@@ -69,7 +74,11 @@ class Chunks:
     def lend(self, tokens: int | None) -> None:
         self._lent = tokens
 
+    def hold(self, streams: set[Request]) -> None:
+        self._held = streams
+
     def remove(self, request: Request) -> None:
+        self._held.discard(request)
         self._allowed.pop(request, None)
         self._under_way.discard(request)
 

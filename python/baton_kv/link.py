@@ -156,6 +156,8 @@ class Links:
                 self._call_with_request(link, job, lambda it: self._chunks.allow(it, count))
             case {"lend": count}:
                 self._call(self._chunks.lend, count)
+            case {"hold": jobs}:
+                self._call(self._hold, link, jobs)
             case {"job": job, "hand_off": True}:
                 self._call_with_request(link, job, self._hand_off)
             case {"promise": number, "due_in_ms": due_in_ms}:
@@ -178,6 +180,9 @@ class Links:
             self._chunks.allow(request, chunk)
         # It belongs to no wave, so a data-parallel engine that is idle wakes the others.
         self._core._handle_client_request(EngineCoreRequestType.ADD, (request, -1))
+
+    def _hold(self, link: Link, jobs: list[int]) -> None:
+        self._chunks.hold({link.requests[it] for it in jobs if it in link.requests})
 
     def _hand_off(self, request: Request) -> None:
         handle = self._cut(request)

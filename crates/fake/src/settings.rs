@@ -14,6 +14,9 @@ use baton_vllm::worker::{Cost, Engine, Footprint, Stages, Tier, Worker};
 /// only a transfer, and most of those are of a few system prompts.
 const DECODE_CACHE_PAGES: u32 = 16_384;
 
+/// A cap on the batch, for when steps take no time.
+const STREAMS_MAX: usize = 4096;
+
 /// The size of a page together with its seal.
 pub const fn sealed_bytes(layout: PageLayout) -> usize {
     layout.page_bytes() + SEAL_BYTES
@@ -86,7 +89,7 @@ impl Settings {
             page_bytes: Some(self.layout.page_bytes() as u32),
             block_tokens: PAGE_TOKENS as u64,
             footprint: Footprint::default(),
-            streams_max: usize::MAX,
+            streams_max: STREAMS_MAX,
             takes_whole_prompts: false,
             waits_for_orders: true,
             prepares_prompts: true,

@@ -139,12 +139,15 @@ impl Vllm {
     pub fn obey(&mut self, order: Order, chance: impl FnOnce() -> u64) {
         match order {
             Order::Start(job, request) => self.start(job, &request, chance()),
-            Order::Lend(_) | Order::Hold(_) | Order::Schedule { .. } => {}
+            Order::Lend(_)
+            | Order::Hold(_)
+            | Order::Resume(_)
+            | Order::Name { .. }
+            | Order::Schedule { .. } => {}
             Order::Advance(job, tokens) => {
                 _ = self.jobs.entry(job).and_modify(|it| it.allowed += tokens)
             }
             Order::Stop(job) => _ = self.jobs.remove(&job),
-            Order::Resume(_) | Order::Name { .. } => {}
             Order::HandOff(job, _) => self.hand_offs.push(job),
         }
     }

@@ -47,9 +47,6 @@ impl Admission {
     pub fn find_time<E: Engine>(&self, engine: &E, applicant: Applicant) -> Result<(), Refusal> {
         let engine = &ClassView { engine, class: applicant.account.class };
         let (Applicant { account, priority, .. }, steps) = (applicant, engine.steps());
-        // A batch stream that is admitted beyond the limit must be able to wait for its turn.
-        let priority =
-            if account.is_batch() && !E::CAN_HOLD_BACK { Priority::New } else { priority };
         let (limit, work) = (steps.work_max(priority), steps.work.saturating_add(applicant.work));
         let is_new = priority == Priority::New;
         let refusal = |shares: Shares| match shares.is_outranked(account) {
@@ -72,7 +69,7 @@ impl Admission {
         }
         let need = applicant.work.as_secs_f64();
         let shares = time_shares(engine, Some(account)).seen_by(account, need);
-        let claimable = if E::CAN_HOLD_BACK { shares.claimable(account, need) } else { 0.0 };
+        let claimable = shares.claimable(account, need);
         let slack = if is_new { shares.excess(account) * TIME_SLACK } else { 0.0 };
         let [claimable, slack] = [claimable, slack].map(Duration::from_secs_f64);
         if shares.is_owed(account, need) || work + slack <= limit + claimable {
@@ -136,7 +133,7 @@ impl Waiters {
         };
         // A lone stream that can be paused at any time is in nobody's way.
         let is_in_the_way = || {
-            (streams > 0 || !E::CAN_PAUSE)
+            (streams > 0 || !engine.can_pause())
                 && (is_kept() || is_set_aside())
                 && (claims.here.has_one_tenant() || !claims.is_within_share(account))
         };
@@ -209,13 +206,6 @@ pub fn victim_for_place(engine: &impl Engine, applicant: Account) -> Option<Owne
     let heavy = shares.heavy_hitter().filter(|_| shares.is_owed(applicant, 1.0))?;
     let streams = engine.streams().filter(|it| it.account == heavy);
     Some(streams.max_by_key(|it| it.phase.has_a_token())?.owner)
-}
-
-/// The stream of a batch request that must be paused, if an interactive one would make steps too long.
-pub fn victim_for_time(engine: &impl Engine, applicant: Applicant) -> Option<Owner> {
-    let steps = engine.steps();
-    let is_late = steps.work + steps.batch_work + applicant.work > steps.work_max(Priority::New);
-    (is_late && !applicant.account.is_batch()).then(|| batch_victim(engine, |_| 1, 1))?
 }
 
 /// Shares of a step, in seconds of work. With no applicant, they are the interactive streams'.

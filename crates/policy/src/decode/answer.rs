@@ -8,6 +8,7 @@ use baton_protocol::{
 };
 
 /// All of a stream but its pages. It has none of the prompt's tokens.
+#[derive(Clone)]
 pub struct Answer {
     pub id: StreamId,
     pub account: Account,

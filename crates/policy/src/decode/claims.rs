@@ -80,7 +80,7 @@ impl Claims {
     pub(super) fn claimable<E: Engine>(&self, engine: &E) -> (usize, usize) {
         let streams = engine.streams().filter(|it| self.must_give_way(it.account));
         streams.fold((0, 0), |(all, ready), it| {
-            (all + it.pages, ready + if self.can_give_way::<E>(&it) { it.pages } else { 0 })
+            (all + it.pages, ready + if self.can_give_way(engine, &it) { it.pages } else { 0 })
         })
     }
 
@@ -96,11 +96,11 @@ impl Claims {
         (is_owed && !self.is_within_share(holder)) || crowds_it_out
     }
 
-    fn can_give_way<E: Engine>(&self, stream: &Usage) -> bool {
+    fn can_give_way(&self, engine: &impl Engine, stream: &Usage) -> bool {
         match stream.phase {
-            Phase::Arriving => E::CAN_PAUSE,
+            Phase::Arriving => engine.can_pause(),
             // It could be moved for ever, and never make a token.
-            Phase::Starting => E::CAN_PAUSE || self.applicant.is_none(),
+            Phase::Starting => engine.can_pause() || self.applicant.is_none(),
             Phase::Stepping | Phase::HeldBack => true,
         }
     }
@@ -126,7 +126,8 @@ pub fn victim_for_pages<E: Engine>(
     }
     let engine = &ClassView { engine, class };
     let claims = Claims::new(engine, (engine.space(pool), pool.1), applicant);
-    let is_victim = |it: &Usage| claims.must_give_way(it.account) && claims.can_give_way::<E>(it);
+    let is_victim =
+        |it: &Usage| claims.must_give_way(it.account) && claims.can_give_way(engine, it);
     let hog =
         claims.here.heavy_hitter().filter(|_| applicant.is_none() || claims.here.has_majority());
     let order = |it: &Usage| {

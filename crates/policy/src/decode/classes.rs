@@ -11,7 +11,7 @@ use super::engine::{Engine, Steps, Usage};
 use crate::fairness::Shares;
 use crate::room::{PoolSpace, Room};
 
-/// Where batch streams can take turns, this many times as many are admitted as a step has time for.
+/// Batch streams take turns, so this many times as many are admitted as a step has time for.
 /// So steps stay full while some are arriving, and while the interactive load varies.
 const BATCH_OVERCOMMIT: f64 = 1.25;
 
@@ -34,21 +34,21 @@ impl<E: Engine> ClassView<'_, E> {
 }
 
 impl<E: Engine> Engine for ClassView<'_, E> {
-    const CAN_HOLD_BACK: bool = E::CAN_HOLD_BACK;
-    const CAN_PAUSE: bool = E::CAN_PAUSE;
+    fn can_pause(&self) -> bool {
+        self.engine.can_pause()
+    }
 
     fn steps(&self) -> Steps {
         let steps = self.engine.steps();
         if self.class == Class::Interactive {
             return steps;
         }
-        let overcommit = if E::CAN_HOLD_BACK { BATCH_OVERCOMMIT } else { 1.0 };
         Steps {
             streams: steps.batch_streams,
             streams_max: steps.streams_max.saturating_sub(steps.streams),
             work: steps.batch_work,
             empty_work: Duration::ZERO,
-            work_allowed: steps.work_left().mul_f64(overcommit),
+            work_allowed: steps.work_left().mul_f64(BATCH_OVERCOMMIT),
             // Batch streams have none, so that is their only limit.
             objective: ItlObjective(Duration::ZERO),
             ..steps
@@ -76,7 +76,7 @@ pub(super) fn batch_victim<E: Engine>(
     lacking: usize,
 ) -> Option<Owner> {
     let can_give_way =
-        |it: &Usage| it.account.is_batch() && (E::CAN_PAUSE || it.phase.has_a_token());
+        |it: &Usage| it.account.is_batch() && (engine.can_pause() || it.phase.has_a_token());
     let streams = Vec::from_iter(engine.streams().filter(can_give_way));
     let holdings = streams.iter().map(|it| (it.account, amount(it) as f64));
     let largest = Shares::new(0.0, 0.0, holdings, None).largest()?;

@@ -15,12 +15,9 @@ const POOL_SHARES_OF_SHORTAGE: Range<f64> = 0.7..0.85;
 
 /// Everything that an engine has admitted, at one instant.
 pub trait Engine {
-    /// It can leave a stream out of some steps, so a heavy hitter's time can be given to others.
-    const CAN_HOLD_BACK: bool;
-
     /// A stream that gives up its pages is paused where it is, and need not move. So it may be one that
     /// has yet to make a token.
-    const CAN_PAUSE: bool;
+    fn can_pause(&self) -> bool;
 
     fn steps(&self) -> Steps;
 

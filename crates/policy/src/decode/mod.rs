@@ -8,7 +8,7 @@ mod engine;
 mod parked;
 mod round_robin;
 
-pub use admission::{Admission, time_shares, victim_for_place, victim_for_time};
+pub use admission::{Admission, time_shares, victim_for_place};
 pub use answer::{Answer, Reader, detach};
 pub use claims::{batch_victim_for_pages, victim_for_pages};
 pub use engine::{Applicant, Engine, Phase, Steps, Usage, share_when_packed};

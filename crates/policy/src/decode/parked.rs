@@ -25,13 +25,6 @@ pub trait PageList: Default {
     fn heap_bytes(&self) -> usize;
 }
 
-/// For an engine that cannot go on with a stream that has stopped.
-impl PageList for () {
-    fn heap_bytes(&self) -> usize {
-        0
-    }
-}
-
 pub struct ParkedStream<P> {
     pub answer: Answer,
     pub pages: P,

@@ -12,8 +12,6 @@ use super::stream::Stream;
 pub(super) struct Census {
     /// Each job's place among the streams.
     places: FxHashMap<Job, usize>,
-    /// The streams that have a token, and are not paused.
-    pub(super) stepping: usize,
     /// vLLM may have paused a stream.
     pub(super) is_crowded: bool,
     /// For how many more events it holds.
@@ -21,17 +19,12 @@ pub(super) struct Census {
 }
 
 impl Census {
-    pub(super) fn new(streams: &[Stream], paused: usize, is_crowded: bool) -> Self {
+    pub(super) fn new(streams: &[Stream], is_crowded: bool) -> Self {
         let places = streams.iter().enumerate().filter_map(|(place, it)| Some((it.job?, place)));
-        Self {
-            places: places.collect(),
-            stepping: streams.iter().filter(|it| it.has_stepped()).count() - paused,
-            is_crowded,
-            events_left: streams.len(),
-        }
+        Self { places: places.collect(), is_crowded, events_left: streams.len() }
     }
 
-    /// Call this when a stream comes, goes, begins or changes its owner.
+    /// Call this when a stream comes, goes, or changes its job or its owner.
     pub(super) fn expire(&mut self) {
         self.events_left = 0;
     }

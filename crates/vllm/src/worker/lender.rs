@@ -77,13 +77,19 @@ impl Lender {
         if longest.is_some_and(|it| !decode.leaves_room_for(&[it, reserve.tokens], &[])) {
             return Err(Refusal::NoRoomYet);
         }
-        decode.reserve(now, owner, reserve, &prefill.cache.pool, outbox)
+        decode.reserve(now, owner, reserve, &prefill.cache, outbox)
     }
 
     /// Whether a step that ends now has had a part of a prompt.
     pub(super) fn is_lending(&self, prefill: &Prefill) -> bool {
         self.has_lent
             || (!prefill.chunks.are_awaited && prefill.computing() > 0 && self.limit != Some(0))
+    }
+
+    /// What prompts have of the coming round.
+    pub(super) fn lent(&self, prefill: &Prefill) -> Duration {
+        let part = |tokens| prefill.cost.of_one_more() * tokens * prefill.computing() as u32;
+        self.limit.map_or(Duration::MAX, part).min(prefill.time_of_handed())
     }
 
     /// The recent time between tokens.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_policy::decode::Answer;
+use baton_policy::decode::{Answer, Phase, Place};
 use baton_protocol::{
-    BlockHash, BodyDigest, Logprob, Logprobs, Owner, Reply, Run, Sampling, Step, TokenId,
+    BlockHash, BodyDigest, CallerId, Detach, Logprob, Owner, Run, Sampling, TokenId,
 };
 
 use super::hand_off::HandOff;
@@ -32,12 +32,26 @@ pub(super) struct Stream {
     pub(super) sampling: Sampling,
     /// Those of the tokens that vLLM is about to report.
     pub(super) logprobs: Vec<Logprob>,
-    pub(super) salt: BlockHash,
+    /// The names of the blocks that it began with. The engine had the first `cached` of them, and an
+    /// older stream has the first `shared` of those too.
     pub(super) blocks: Arc<[BlockHash]>,
+    pub(super) cached: usize,
+    pub(super) shared: usize,
+    /// This worker computes its prompt.
+    pub(super) is_own_source: bool,
+    /// Its pages have come, though it has had no block for a first token.
+    pub(super) is_in_batch: bool,
+    /// Since when steps have left it out, and its turn if it is of a batch request.
+    pub(super) held_since: Option<Duration>,
+    pub(super) place: Place,
+    /// The gateway that waits to hear whether the engine can resume it.
+    pub(super) adopter: Option<(CallerId, Detach)>,
+    /// It has ended in the step that is being reported.
+    pub(super) is_over: bool,
     pub(super) is_suspect: bool,
     /// These streams stand still for as long as it lasts, even if the others leave.
     pub(super) pauses: Vec<Owner>,
-    /// It has stood still since its last token, so the wait for its next is no step's time.
+    /// It has stood still since its last token.
     pub(super) was_paused: bool,
     /// From an early pull until its pages are all staged, or it has a token.
     pub(super) early: Option<Pull>,
@@ -50,6 +64,65 @@ pub(super) struct Stream {
 }
 
 impl Stream {
+    pub(super) fn new(now: Duration, answer: Answer, body: BodyDigest, sampling: Sampling) -> Self {
+        Self {
+            start: answer.log.start,
+            answer,
+            body,
+            usual_tokens: 0,
+            sampling,
+            logprobs: Vec::new(),
+            blocks: Arc::default(),
+            cached: 0,
+            shared: 0,
+            is_own_source: false,
+            is_in_batch: false,
+            held_since: None,
+            place: Place::default(),
+            adopter: None,
+            is_over: false,
+            is_suspect: false,
+            pauses: Vec::new(),
+            was_paused: false,
+            early: None,
+            hand_off: HandOff::None,
+            request: None,
+            job: None,
+            heard_at: now,
+        }
+    }
+
+    /// A batch stream that waits for its turn is not held back: that is its due.
+    pub(super) fn phase(&self) -> Phase {
+        match self.has_stepped() {
+            true if self.held_since.is_some() && !self.answer.account.is_batch() => Phase::HeldBack,
+            true => Phase::Stepping,
+            false if self.is_in_batch => Phase::Starting,
+            false => Phase::Arriving,
+        }
+    }
+
+    /// How many of its cached blocks one of those streams has too. A name stands for all the blocks before it.
+    pub(super) fn shared_with(&self, others: &[Self]) -> usize {
+        let mut shared = 0;
+        for other in others {
+            let end = self.cached.min(other.blocks.len());
+            while shared < end && self.blocks[shared] == other.blocks[shared] {
+                shared += 1;
+            }
+            if shared == self.cached {
+                break;
+            }
+        }
+        shared
+    }
+
+    /// Whether it shares a block that is counted as that stream's own.
+    pub(super) fn relies_on(&self, other: &Self) -> bool {
+        self.shared > other.shared
+            && other.blocks.get(other.shared) == Some(&self.blocks[other.shared])
+    }
+
     pub(super) fn made(&self) -> u32 {
         self.answer.made()
     }
@@ -83,13 +156,10 @@ impl Stream {
         self.answer.is_attached().then_some(self.answer.owner)
     }
 
-    pub(super) fn send(&self, tokens: Vec<TokenId>, logprobs: Vec<Logprob>, outbox: &mut Outbox) {
+    pub(super) fn send(&self, tokens: &[TokenId], logprobs: Vec<Logprob>, outbox: &mut Outbox) {
         let Some(Owner { caller, attempt }) = self.owner() else { return };
         let (count, finish) = (tokens.len() as u32, self.answer.log.finish);
         let run = Run { attempt, position: self.tokens() - count, count, finish };
-        outbox.reply(
-            caller,
-            Reply::Step(Step { runs: vec![run], tokens, logprobs: Logprobs::boxed(logprobs) }),
-        );
+        outbox.send_run(caller, run, tokens, logprobs);
     }
 }

@@ -124,6 +124,11 @@ fn cached(is_pool: bool, first: u32, names: &[BlockHash]) -> Report {
     Report::Cached(Cached { is_pool, is_emptied: false, groups, slots })
 }
 
+fn step_of(jobs: impl IntoIterator<Item = u64>) -> Report {
+    let token = |job| (Job(job), Event::Tokens(vec![TokenId(7)], None));
+    Report::Step(jobs.into_iter().map(token).collect())
+}
+
 fn actions(worker: &mut Worker) -> Vec<Action> {
     worker.outbox.actions.drain(..).collect()
 }
@@ -192,7 +197,7 @@ fn prompts_that_are_due_late_give_way() {
 fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
     let mut worker = streaming();
     for step in 1..50 {
-        worker.handle(ms(80 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
+        worker.report(ms(80 * step), step_of([1]));
     }
     assert_eq!((2..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 2);
 }
@@ -231,11 +236,13 @@ fn a_token_costs_no_more_in_a_large_batch() {
 
 #[test]
 fn no_reply_overtakes_a_token() {
-    let (mut outbox, token) = (Outbox::default(), || Reply::Step(Step::default()));
-    for (to, reply) in
-        [(1, token()), (2, token()), (1, token()), (1, Reply::EngineLost), (1, token())]
-    {
-        outbox.reply(CallerId(to), reply);
+    let run = Run { attempt: AttemptId(1), position: 0, count: 0, finish: None };
+    let mut outbox = Outbox::default();
+    for (to, is_token) in [(1, true), (2, true), (1, true), (1, false), (1, true)] {
+        match is_token {
+            true => outbox.send_run(CallerId(to), run, &[], Vec::new()),
+            false => outbox.reply(CallerId(to), Reply::EngineLost),
+        }
     }
     let sent = outbox.actions.iter().map(|action| match action {
         Action::Reply(to, reply) => (to.0, matches!(reply, Reply::Step(_))),

@@ -30,8 +30,9 @@ pub(super) struct Admitted<'a> {
 }
 
 impl Engine for Admitted<'_> {
-    const CAN_HOLD_BACK: bool = true;
-    const CAN_PAUSE: bool = false;
+    fn can_pause(&self) -> bool {
+        false
+    }
 
     fn steps(&self) -> Steps {
         let (PerClass { interactive, batch }, backfill) =

@@ -14,7 +14,7 @@ use crate::worker::admitted::Admitted;
 use crate::worker::stream::{Pull, Stream};
 use crate::worker::{Outbox, Place, Request};
 
-/// Early pulls may take this part of the sidecar's pool. The rest is for pages that can come at once.
+/// Early pulls may take this part of a pool that pages only pass through. The rest is for pages that can come at once.
 const EARLY_ONE_IN: u64 = 2;
 
 impl Decode {
@@ -28,7 +28,7 @@ impl Decode {
     ) {
         let Some(index) = self.streams.iter().position(|it| it.awaits_pull(owner)) else { return };
         let stream = &self.streams[index];
-        let others = || Admitted::beside(stream, &self.streams, self.limits);
+        let others = || Admitted::beside(stream, &self.streams, &self.limits);
         let pauses = others().make_room(stream, &self.room);
         let pauses = pauses.unwrap_or_else(|| others().take_back_room(stream));
         for other in self.streams.iter_mut().filter(|it| it.early.is_some()) {
@@ -53,14 +53,16 @@ impl Decode {
         let Some(index) = self.streams.iter().position(|it| it.awaits_pull(owner)) else { return };
         let stream = &self.streams[index];
         let early = self.streams.iter().filter(|it| it.early.is_some() && it.job.is_some());
-        let early_tokens: u64 =
-            early.chain([stream]).map(|it| self.limits.in_blocks(it.start)).sum();
+        let early_blocks: usize =
+            early.chain([stream]).map(|it| self.limits.blocks(it.start)).sum();
+        let early_tokens = (early_blocks * self.limits.block_tokens) as u64;
         let is_in_the_way =
             |it: &Stream| it.pauses.contains(&owner) || (it.is_suspect && !it.has_stepped());
-        let may_start = early_tokens <= self.staging_tokens / EARLY_ONE_IN
+        let may_start = (!self.limits.can_pause
+            || early_tokens <= self.staging_tokens / EARLY_ONE_IN)
             && !self.streams.iter().any(is_in_the_way)
             && stream.pauses.is_empty()
-            && Admitted::beside(stream, &self.streams, self.limits)
+            && Admitted::beside(stream, &self.streams, &self.limits)
                 .make_room(stream, &self.room)
                 .is_some_and(|it| it.is_empty());
         let job = may_start.then(|| outbox.start(self.request_for(stream, pull.clone())));
@@ -102,7 +104,7 @@ impl Decode {
         };
         Request::Decode {
             tokens: [prompt, log].concat(),
-            salt: stream.salt,
+            salt: stream.blocks[0],
             blocks: stream.blocks.clone(),
             length: stream.start,
             max_tokens: stream.answer.max_tokens.max(1),

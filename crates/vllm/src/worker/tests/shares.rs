@@ -437,3 +437,20 @@ fn tokens_of_a_stream_that_is_about_to_be_paused_time_no_step() {
     let Reply::Load(load) = worker.load() else { unreachable!() };
     assert_eq!(load.stream_time, ms(10));
 }
+
+#[test]
+fn a_cached_prefix_that_streams_share_is_counted_once_whichever_leaves() {
+    let names = Vec::from_iter((0..200).map(|it| BlockHash([it; 16])));
+    let admitted = |is_cached: bool| {
+        let mut worker = worker(Role::Decode);
+        worker.report(NOW, cached(false, 0, if is_cached { &names } else { &[] }));
+        let long = |attempt| match stream(attempt, 0, 32, 1) {
+            Call::Reserve(it) => Call::Reserve(Reserve { blocks: names.clone(), ..it }),
+            _ => unreachable!(),
+        };
+        let count = (1..20).take_while(|&it| is_admitted(&mut worker, long(it))).count();
+        worker.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
+        (count, worker.blocks().unwrap()["receiving"])
+    };
+    assert_eq!([false, true].map(admitted), [(2, 320), (8, 320 + 6 * 2)]);
+}
