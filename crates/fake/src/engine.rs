@@ -173,14 +173,17 @@ impl Engine {
         {
             self.counters.pages_reused += sidecar.gather(now, Id(job.0), wanted) as u64;
         }
-        self.prompts.give_pages(&mut sidecar.cache, &self.shelf, &mut self.events);
+        self.prompts.give_pages(&mut sidecar.cache, &mut self.events);
     }
 
     /// Begins a pass or a step, if it is free and has either. The worker must have had its last report.
     pub(crate) fn begin(&mut self, now: Duration, sidecar: &mut Sidecar<impl Memory>) {
         let Work::Idle(free_at) = self.work else { return };
         let model = (self.profile, self.model_seed);
-        self.work = if let Some(time) = self.prompts.begin_pass(model, sidecar, &mut self.jobs) {
+        // The worker leaves time between passes only for the streams that it has heard from.
+        let may_pass = free_at.is_some() || !self.streams.has_newcomer();
+        let pass = may_pass.then(|| self.prompts.begin_pass(model, sidecar, &mut self.jobs));
+        self.work = if let Some(time) = pass.flatten() {
             let time = time.mul_f64(self.slowdown);
             self.fills_begun += self.jobs.len() as u64;
             self.counters.pass_seconds += time.as_secs_f64();
@@ -257,8 +260,11 @@ impl Engine {
         let (pull, blocks, handle) = match request {
             Request::Prefill { tokens, blocks, holder, first_chunk, is_spare, .. } => {
                 fits(tokens.len(), &blocks)?;
-                let prompt = Prompt::new(tokens, blocks, is_spare, self.shelf.promise());
-                self.prompts.start(now, (job, prompt), holder, sidecar);
+                let promise = self.shelf.promise();
+                let prompt = Prompt::new(tokens, blocks, is_spare, promise);
+                let cached_tokens = self.prompts.start(now, (job, prompt), holder, sidecar);
+                let handle = self.shelf.handle(promise);
+                self.events.push((job, Event::Staging { promise, cached_tokens, handle }));
                 self.prompts.allow(job, first_chunk.unwrap_or(u32::MAX));
                 return Some(());
             }

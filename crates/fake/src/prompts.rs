@@ -104,13 +104,14 @@ impl Prompts {
         self.prompts.values_mut().for_each(|it| it.is_asked_for |= it.promise == promise);
     }
 
+    /// Returns how many of its tokens are likely to be cached.
     pub(crate) fn start(
         &mut self,
         now: Duration,
         (job, mut prompt): (Job, Prompt),
         holder: Option<Holder>,
         sidecar: &mut Sidecar<impl Memory>,
-    ) {
+    ) -> u32 {
         sidecar.order(now, Order::Promise { promise: prompt.promise, due_in_ms: None });
         prompt.catch_up(&mut sidecar.cache);
         let rest = &prompt.blocks[prompt.sequence.pages().len()..prompt.blocks.len() - 1];
@@ -129,7 +130,9 @@ impl Prompts {
             sidecar.gather(now, Id(job.0), wanted);
             prompt.take_pages(prompt.pages_left() - pages, &mut sidecar.cache);
         }
+        let cached_tokens = prompt.cached_tokens + (pages * PAGE_TOKENS) as u32;
         self.prompts.insert(job, prompt);
+        cached_tokens
     }
 
     /// Its sidecar has brought what it could. False if that job is no prompt.
@@ -152,21 +155,16 @@ impl Prompts {
     pub(crate) fn give_pages(
         &mut self,
         cache: &mut Cache<impl Memory>,
-        shelf: &Shelf,
         events: &mut Vec<(Job, Event)>,
     ) {
         self.short.retain(|job| {
             let prompt = self.prompts.get_mut(job).expect("only prompts wait");
             prompt.is_ready = prompt.take_pages(prompt.pages_left(), cache);
-            let Prompt { promise, cached_tokens, .. } = *prompt;
-            if prompt.is_ready {
-                let handle = shelf.handle(promise);
-                events.push((*job, Event::Staging { promise, cached_tokens, handle }));
-                if prompt.tokens_allowed == 0 {
-                    events.push((*job, Event::Computed { tokens: cached_tokens, cached_tokens }));
-                }
-            } else {
+            let cached_tokens = prompt.cached_tokens;
+            if !prompt.is_ready {
                 cache.pool.release(mem::take(&mut prompt.blank));
+            } else if prompt.tokens_allowed == 0 {
+                events.push((*job, Event::Computed { tokens: cached_tokens, cached_tokens }));
             }
             !prompt.is_ready
         });

@@ -108,6 +108,7 @@ impl Settings {
                 // Pages arrive in the engine's own memory, for which a stream has been admitted.
                 staging_tokens: u64::MAX,
                 serves_blocks: true,
+                nic: self.nic_address.clone(),
             },
         }
     }

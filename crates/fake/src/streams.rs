@@ -61,6 +61,11 @@ impl Streams {
         self.running.push(Stream { job, sequence, limit, first_own, joined_at, is_in_step: false });
     }
 
+    /// Whether any stream has joined, or been let go, since the last step began.
+    pub(crate) fn has_newcomer(&self) -> bool {
+        self.running.iter().any(|it| !it.is_in_step && !self.held.contains(&it.job))
+    }
+
     pub(crate) fn stop(&mut self, job: Job, cache: &mut Cache<impl Memory>) {
         if let Some(place) = self.running.iter().position(|it| it.job == job) {
             self.end(place, cache);

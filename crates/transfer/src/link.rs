@@ -56,6 +56,10 @@ impl Link {
         self.slow_paths.get(nic).map(|seconds| Duration::from_secs_f64(seconds.at(now)))
     }
 
+    pub(crate) fn slow_paths(&self, now: Duration) -> impl Iterator<Item = (&Arc<str>, Duration)> {
+        self.slow_paths.iter().map(move |(nic, it)| (nic, Duration::from_secs_f64(it.at(now))))
+    }
+
     pub(crate) fn measured(
         &mut self,
         now: Duration,

@@ -96,6 +96,14 @@ impl Outgoing {
         Some(page_time * (pages + destination.ticket.pages.len()) as u32)
     }
 
+    /// Each NIC to which the way is that slow, with a page's time and the pages that have yet to leave.
+    pub fn slow_paths(&self, now: Duration) -> impl Iterator<Item = (Arc<str>, (Duration, usize))> {
+        self.link.slow_paths(now).map(|(nic, page_time)| {
+            let ahead = self.departures.values().filter(|it| it.nic == *nic);
+            (nic.clone(), (page_time, ahead.map(|it| it.pages - it.pages_sent).sum()))
+        })
+    }
+
     /// Its pages go before any that have been given a [deadline](Outgoing::schedule).
     pub fn open(
         &mut self,

@@ -49,6 +49,8 @@ pub struct LinkLoad {
     /// Until its tier in host memory has loaded what it has been asked for, and what a page adds to that.
     pub load_time: Duration,
     pub page_load_time: Duration,
+    /// For each NIC to which the way is far slower than this link: a page's time, and the pages that wait.
+    pub slow_paths: BTreeMap<Arc<str>, (Duration, usize)>,
 }
 
 /// Feed it events and the time, and then carry out each [`Sidecar::poll_action`].
@@ -315,7 +317,9 @@ impl<M: Memory> Sidecar<M> {
             page_time: link.page_time(now),
             utilisation: link.utilisation(now),
             pages_left: self.asks.pages_left(),
-            ..LinkLoad::default()
+            slow_paths: self.outgoing.slow_paths(now).collect(),
+            load_time: self.host.load_time(),
+            page_load_time: self.host.page_time(),
         }
     }
 

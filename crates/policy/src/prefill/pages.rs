@@ -58,8 +58,8 @@ impl Pages {
     }
 
     /// A prompt has had its last pass.
-    pub fn computed(&mut self, now: Duration, prompt: Holding, pool: PoolSpace) {
-        if prompt.priority == Priority::Running && 2 * prompt.pages > pool.size {
+    pub fn computed(&mut self, now: Duration, prompt: Holding, pool_pages: usize) {
+        if prompt.priority == Priority::Running && 2 * prompt.pages > pool_pages {
             self.0[prompt.account.class].prompts_go_first_until = now + ROOM_SAVED_FOR;
         }
     }

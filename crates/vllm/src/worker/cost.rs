@@ -72,10 +72,6 @@ impl Cost {
         self.streams_work(new, new * (2 * earlier + new) / 2)
     }
 
-    pub(super) fn work_of_one_more(&self) -> Duration {
-        self.each
-    }
-
     /// Wall time for each unit of work.
     pub(super) fn pace(&self) -> f64 {
         self.measured_pace

@@ -8,12 +8,17 @@ use std::mem;
 use std::time::Duration;
 
 use baton_policy::lending::{self, RESCUE_PASS_TIME, TimeSlices};
-use baton_protocol::{self as protocol, Class, ItlObjective, Owner, Priority, Refusal, Reserve};
+use baton_protocol::{
+    self as protocol, Class, ItlObjective, Owner, PASS_TIME_MIN, Priority, Refusal, Reserve,
+};
 
 use super::chunks::Chunks;
 use super::decode::Decode;
 use super::prefill::Prefill;
 use super::{Action, Order, Outbox};
+
+/// Interactive prompts that take this long to clear, or find no time, show that the fleet is short of passes.
+const BURST_QUEUE_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Lender {
@@ -42,6 +47,24 @@ impl Lender {
         (prefill, decode): (&mut Prefill, &mut Decode),
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
+        let class = order.account().class;
+        let admitted = self.offer_prompt(now, (owner, order), (prefill, decode), outbox);
+        if !class.is_batch()
+            && (matches!(admitted, Err(Refusal::NoTime | Refusal::Busy))
+                || prefill.queue_time(now).interactive >= BURST_QUEUE_TIME)
+        {
+            decode.expect_bursts(now);
+        }
+        admitted
+    }
+
+    fn offer_prompt(
+        &mut self,
+        now: Duration,
+        (owner, order): (Owner, protocol::Prefill),
+        (prefill, decode): (&mut Prefill, &mut Decode),
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
         self.set_loan(now, prefill, decode);
         // The prompt's own stream takes no step until the prompt is done, and will have the same blocks.
         let class = order.account().class;
@@ -52,8 +75,21 @@ impl Lender {
         // A suspect begins beside no other request, unless there is no other worker.
         let may_share_blame =
             !decode.has(owner) && decode.beginners().any(|it| it || order.is_suspect);
+        let pages = prefill.holding(&order).pages;
+        if prefill.prepares_prompts {
+            decode.room.note(now, order.account(), pages);
+            if pages > decode.space().size {
+                return Err(Refusal::TooLarge);
+            } else if !class.is_batch() {
+                decode.take_back_pages(now, pages, outbox);
+            }
+        }
         if may_share_blame || (order.priority == Priority::New && !has_time) {
             return Err(Refusal::Busy);
+        } else if prefill.prepares_prompts {
+            let others = (&decode.room, decode.pages_of(class.other()));
+            prefill.find_pages(now, &order, (decode.space(), others))?;
+            return prefill.accept(now, owner, order, outbox);
         }
         let victims = decode.victims_for(owner, class, order.length()).ok_or(Refusal::NoRoom)?;
         prefill.accept(now, owner, order, outbox).map(|()| decode.preempt(now, &victims, outbox))
@@ -72,8 +108,9 @@ impl Lender {
         {
             return Err(Refusal::Busy);
         }
-        // The engine puts other prompts aside for the one that it is computing, so only the longest counts.
-        let longest = for_others().map(|it| it.length as u32).max();
+        // An engine that prepares none puts other prompts aside for the one that it is computing.
+        let longest =
+            for_others().map(|it| it.length as u32).max().filter(|_| !prefill.prepares_prompts);
         if longest.is_some_and(|it| !decode.leaves_room_for(&[it, reserve.tokens], &[])) {
             return Err(Refusal::NoRoomYet);
         }
@@ -135,6 +172,9 @@ impl Lender {
         let step_time = decode.next_step_time(first.account.class);
         let is_pressed = decode.len() > 0 && needs_the_machine(now, prefill);
         let is_starved = lending::is_starved(now, &first, prefill.queue(), prefill.cost.pace());
+        // A batch prompt has only the time that batch streams would.
+        let idle_time = first.account.is_batch().then(|| decode.time_left(now)).flatten();
+        let limit = |time: Duration| idle_time.map_or(time, |it| time.min(it.max(PASS_TIME_MIN)));
         let full = Chunks::pass_work(&prefill.cost);
         if prefill.chunks.are_awaited {
             let is_pressed = is_pressed && step_time.is_some();
@@ -145,13 +185,15 @@ impl Lender {
                 self.slices.next(now, step_time).0.map(|time| match (is_pressed, is_starved) {
                     (true, _) => prefill.cost.work_within(RESCUE_PASS_TIME),
                     (_, true) => full,
-                    _ => prefill.cost.work_within(time).min(full),
+                    _ => prefill.cost.work_within(limit(time)).min(full),
                 });
             self.has_lent |= prefill.begin_pass(now, work, outbox) && step_time.is_some();
             return;
         }
         let pass_time = match step_time.filter(|_| !is_pressed && !is_starved) {
-            Some(step_time) => Some(self.slices.pass_time_beside(step_time).unwrap_or_default()),
+            Some(step_time) => {
+                Some(self.slices.pass_time_beside(step_time).map_or(Duration::ZERO, limit))
+            }
             // A longer step would look like a hang, or hold up a first token.
             None => decode.suspects().next().map(|_| RESCUE_PASS_TIME),
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_policy::prefill::{Applicant, Backlog, Shipment, Waiting};
 use baton_protocol::{self as protocol, BLOCK_TOKENS, Load, Owner, Promise, Refusal};
 
-use super::{Action, Order, Outbox};
+use super::{Action, Order, Outbox, Tier};
 use crate::LinkLoad;
 
 #[derive(Default)]
@@ -106,8 +106,9 @@ impl Shipments {
         load.batch = batch.if_any();
     }
 
-    pub(super) fn time_to_send(&self, tokens: usize) -> Duration {
-        self.link.page_time * tokens.div_ceil(self.block_tokens.max(1)) as u32
+    pub(super) fn time_to_send(&self, tokens: usize, nic: &str) -> Duration {
+        self.link.slow_paths.get(nic).map_or(self.link.page_time, |it| it.0)
+            * tokens.div_ceil(self.block_tokens.max(1)) as u32
     }
 
     /// From host memory, in turns with the other loads.
@@ -125,7 +126,9 @@ impl Shipments {
         let block_tokens = self.block_tokens.max(1);
         let held_pages = order.destination.held_pages as usize * BLOCK_TOKENS / block_tokens;
         let pages = order.length().div_ceil(block_tokens).saturating_sub(held_pages).max(1);
-        Shipment { pages, held_pages, page_time: self.link.page_time, slow_path_time: None }
+        let slow_path = self.link.slow_paths.get(Tier::read_location(&order.destination.nic).1);
+        let slow_path_time = slow_path.map(|&(time, ahead)| time * (ahead + pages) as u32);
+        Shipment { pages, held_pages, page_time: self.link.page_time, slow_path_time }
     }
 
     fn pass_deadlines_on(&mut self, now: Duration, outbox: &mut Outbox) {

@@ -34,7 +34,6 @@ impl Decode {
     }
 
     /// About how many blocks the streams of that class have.
-    #[allow(dead_code)]
     pub(in crate::worker) fn pages_of(&self, class: Class) -> usize {
         self.totals().blocks[class]
     }

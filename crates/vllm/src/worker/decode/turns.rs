@@ -50,7 +50,6 @@ impl Decode {
 
     /// For a while, batch work may hardly slow interactive streams. Slower streams are more at once, and
     /// could not give their time back to a burst of prompts.
-    #[allow(dead_code)]
     pub(in crate::worker) fn expect_bursts(&mut self, now: Duration) {
         self.turns.expects_bursts_until = now + BURSTS_EXPECTED_FOR;
     }

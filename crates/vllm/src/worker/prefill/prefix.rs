@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_protocol::BlockHash;
 
 use super::Prefill;
-use crate::worker::Holder;
+use crate::worker::{Holder, Tier};
 
 /// What a fetch is taken to cost beside its pages' time on the link: its round trips.
 const FETCH_TIME: Duration = Duration::from_millis(2);
@@ -20,7 +20,7 @@ const HOLDER_WAIT: Duration = Duration::from_millis(500);
 /// How many of a prompt's first tokens its decode says that it has, and where to ask for them.
 pub(super) struct Offer {
     pub(super) tokens: usize,
-    pub(super) addresses: Arc<str>,
+    pub(super) location: Arc<str>,
 }
 
 #[derive(Default)]
@@ -43,14 +43,14 @@ impl Prefill {
         let in_blocks = self.cache.blocks.cached_tokens(blocks, length);
         let mut here = self.cache.pool.extend(in_blocks, blocks, length);
         // The way here is taken to be as fast as the way back, which the sidecar measures.
-        let link = &self.shipments;
+        let (link, (addresses, way)) = (&self.shipments, Tier::read_location(&offer.location));
         let is_worth_fetching = |from: usize| {
             let tokens = offer.tokens.saturating_sub(from);
-            self.cost.chunk_work(tokens, from) > FETCH_TIME + link.time_to_send(tokens)
+            self.cost.chunk_work(tokens, from) > FETCH_TIME + link.time_to_send(tokens, way)
         };
         // Fetches share the link equally, so one waits for no more of another's pages than it has itself.
         let time_to_fetch = |tokens: usize| {
-            link.time_to_send(tokens + self.fetches().map(|it| it.min(tokens)).sum::<usize>())
+            link.time_to_send(tokens + self.fetches().map(|it| it.min(tokens)).sum::<usize>(), way)
         };
         if offer.tokens >= here && here > in_blocks {
             // While the loads' queue is the longer, the link takes pages that could come either way.
@@ -64,7 +64,7 @@ impl Prefill {
         let fetched = if is_worth_fetching(here) { offer.tokens - here } else { 0 };
         let time = link.time_to_load(here - in_blocks).max(time_to_fetch(fetched));
         let holder = (fetched > 0).then(|| Holder {
-            addresses: offer.addresses.clone(),
+            addresses: addresses.into(),
             tokens: offer.tokens as u32,
             own_tokens: here as u32,
             wait: HOLDER_WAIT + 2 * time + self.cost.time(self.cost.chunk_work(fetched, here)) / 2,
@@ -74,7 +74,7 @@ impl Prefill {
 
     /// How long until every prefix that is on its way has come.
     pub(super) fn prefix_time(&self) -> Duration {
-        self.shipments.time_to_send(self.fetches().sum()).max(self.shipments.load_time())
+        self.shipments.time_to_send(self.fetches().sum(), "").max(self.shipments.load_time())
     }
 
     /// How many tokens each fetch that is under way has.

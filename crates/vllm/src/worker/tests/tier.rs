@@ -6,8 +6,7 @@ use super::*;
 
 fn with_a_tier(role: Role, tokens: u64) -> Worker {
     let mut worker = Worker::new(Stages::fixed(role), Some(ItlObjective(ms(125))));
-    let tier =
-        Tier { addresses: "a,b".into(), tokens, staging_tokens: tokens, serves_blocks: false };
+    let tier = Tier { addresses: "a,b".into(), tokens, staging_tokens: tokens, ..Tier::default() };
     worker.engine_found(Engine { tier, block_tokens: 32, ..engine(256) });
     worker
 }
