@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PageLayout, Profile};
+use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use baton_protocol::{ItlObjective, Role, ServedModel};
 use baton_transfer::{SEAL_BYTES, Sabotage};
 use baton_transport::{Encryption, Memory, Transport};
@@ -85,7 +85,7 @@ impl Settings {
             weights: Some(self.model_seed),
             layout: self.describe_layout().into(),
             pool_tokens,
-            context_tokens: self.served.context_tokens.unwrap_or(CONTEXT_TOKENS_MAX as u32),
+            context_tokens: self.served.context_tokens,
             page_bytes: Some(self.layout.page_bytes() as u32),
             block_tokens: PAGE_TOKENS as u64,
             footprint: Footprint::default(),

@@ -111,7 +111,7 @@ impl Vllm {
         let cost = Cost::through(one, 101, 2 * one);
         Engine {
             footprint: Default::default(),
-            context_tokens: baton_protocol::CONTEXT_TOKENS_MAX as u32,
+            context_tokens: Some(baton_protocol::CONTEXT_TOKENS_MAX as u32),
             tier: Tier { tokens, staging_tokens: tokens, ..Tier::default() },
             identity: baton_model::NAME.into(),
             layout: self.weights.to_string().into(),

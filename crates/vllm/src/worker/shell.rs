@@ -410,7 +410,7 @@ mod tests {
             identity: Default::default(),
             layout: Arc::default(),
             pool_tokens: 1,
-            context_tokens: 1,
+            context_tokens: None,
             page_bytes: None,
             is_measured: true,
             cuts_anywhere: false,

@@ -44,7 +44,7 @@ fn engine(streams_max: usize) -> Engine {
         identity: "model".into(),
         layout: "layout".into(),
         pool_tokens: POOL_TOKENS.into(),
-        context_tokens: POOL_TOKENS,
+        context_tokens: Some(POOL_TOKENS),
         page_bytes: None,
         is_measured: true,
         cuts_anywhere: false,
