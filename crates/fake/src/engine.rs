@@ -2,10 +2,11 @@
 //! step, and sleeps for as long as its profile says that takes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, Profile, pages_for};
-use baton_protocol::{self as protocol, BlockHash, Finish, Promise, TokenId, Urgency};
+use baton_protocol::{self as protocol, BlockHash, Failure, Finish, Promise, TokenId, Urgency};
 use baton_transfer as transfer;
 use baton_transport::Memory;
 use baton_vllm::engine::{self as sidecar, Answer, Id};
@@ -31,6 +32,8 @@ pub struct Counters {
     pub step_seconds: f64,
     pub tokens: u64,
     pub pages_reused: u64,
+    pub pages_served: u64,
+    pub streams_sent_away: u64,
 }
 
 pub(crate) struct Engine {
@@ -45,7 +48,7 @@ pub(crate) struct Engine {
     prompts: Prompts,
     pulls: BTreeMap<Job, Pull>,
     /// Pulls from this node's own prompts. Each waits for the end, and then shares all pages but the last.
-    own_pulls: Vec<(Job, Promise, Wanted)>,
+    own_pulls: Vec<(Job, Promise)>,
     streams: Streams,
     shelf: Shelf,
     work: Work,
@@ -55,7 +58,10 @@ pub(crate) struct Engine {
 /// A stream whose pages are on their way.
 struct Pull {
     tokens: usize,
+    blocks: Arc<[BlockHash]>,
     limit: Limit,
+    /// As far as this pool had it.
+    sequence: Sequence,
 }
 
 #[derive(Clone, Copy)]
@@ -141,18 +147,26 @@ impl Engine {
         if self.prompts.gathered(now, job, sidecar) {
             return;
         }
-        let Some(Pull { tokens, limit }) = self.pulls.remove(&job) else { return };
+        let Some(Pull { tokens, limit, mut sequence, .. }) = self.pulls.remove(&job) else {
+            return;
+        };
         let (pins, cache) = (sidecar.take(now, id), &mut sidecar.cache);
-        if let Answer::Failed { .. } = answer {
+        let event = if let Answer::Failed { failure, .. } = answer {
             cache.pool.release(pins);
-            return self.events.push((job, Event::Failed));
-        }
-        let mut sequence = Sequence::default();
-        if sequence.load(cache, pins).is_ok() && sequence.tokens() == tokens {
+            failure.map_or(Event::Failed, Event::Broken)
+        } else if sequence.load(cache, pins).is_ok() && sequence.tokens() == tokens {
             return self.streams.join(now, job, sequence, limit);
-        }
+        } else {
+            Event::Broken(Failure::BadMemory)
+        };
         cache.pool.release(sequence.into_pins());
-        self.events.push((job, Event::BadMemory));
+        self.events.push((job, event));
+    }
+
+    /// More of the pages that a job wanted have come.
+    pub(crate) fn progressed(&mut self, Id(job): Id) {
+        self.events
+            .extend(self.pulls.contains_key(&Job(job)).then_some((Job(job), Event::Arriving)));
     }
 
     /// Whether that promise is of this incarnation. Any other is not worth waiting for.
@@ -169,9 +183,9 @@ impl Engine {
     /// Lets go on whatever has waited for pages, or for a prompt.
     pub(crate) fn advance(&mut self, now: Duration, sidecar: &mut Sidecar<impl Memory>) {
         self.shelf.expire(now, &mut sidecar.cache.pool);
-        for (job, _, wanted) in self.own_pulls.extract_if(.., |it| !self.prompts.has_promised(it.1))
-        {
-            self.counters.pages_reused += sidecar.gather(now, Id(job.0), wanted) as u64;
+        let due = self.own_pulls.extract_if(.., |it| !self.prompts.has_promised(it.1));
+        for (job, promise) in Vec::from_iter(due) {
+            self.pull(now, job, Rest::Staged(self.shelf.address.clone(), Some(promise)), sidecar);
         }
         self.prompts.give_pages(&mut sidecar.cache, &mut self.events);
     }
@@ -257,7 +271,7 @@ impl Engine {
         let fits = |tokens: usize, blocks: &[BlockHash]| {
             (pages_for(tokens) == blocks.len() && (1..=size).contains(&blocks.len())).then_some(())
         };
-        let (pull, blocks, handle) = match request {
+        let (pull, handle) = match request {
             Request::Prefill { tokens, blocks, holder, first_chunk, is_spare, .. } => {
                 fits(tokens.len(), &blocks)?;
                 let promise = self.shelf.promise();
@@ -276,30 +290,38 @@ impl Engine {
             Request::Decode { blocks, length, max_tokens, sampling, handle: Some(it), .. } => {
                 let limit =
                     Limit { tokens_left: max_tokens.max(1), ignore_eos: sampling.ignore_eos };
-                (Pull { tokens: length as usize, limit }, blocks, it)
+                (Pull { tokens: length as usize, blocks, limit, sequence: Sequence::default() }, it)
             }
             Request::FetchSample { .. } => return None,
         };
-        fits(pull.tokens, &blocks)?;
+        fits(pull.tokens, &pull.blocks)?;
         let (promise, source) = read_handle(&handle)?;
-        let wanted = Wanted {
-            empty_slots: blocks.len() * PAGE_TOKENS - pull.tokens,
-            ..Wanted::whole(blocks.to_vec(), Rest::Staged(source.into(), Some(promise)))
-        };
         self.pulls.insert(job, pull);
         if *source == *self.shelf.address {
-            self.own_pulls.push((job, promise, wanted));
+            self.own_pulls.push((job, promise));
         } else {
-            self.counters.pages_reused += sidecar.gather(now, Id(job.0), wanted) as u64;
+            self.pull(now, job, Rest::Staged(source.into(), Some(promise)), sidecar);
         }
         Some(())
     }
 
+    /// Has the sidecar bring what the pool lacks. A cached page that fails its check is among that.
+    fn pull(&mut self, now: Duration, job: Job, rest: Rest, sidecar: &mut Sidecar<impl Memory>) {
+        let Pull { tokens, blocks, sequence, .. } = self.pulls.get_mut(&job).expect("it has begun");
+        sequence.reuse(&mut sidecar.cache, blocks);
+        let held = sequence.pages().len();
+        self.counters.pages_reused += held as u64;
+        let empty_slots = blocks.len() * PAGE_TOKENS - *tokens;
+        let wanted = Wanted { empty_slots, ..Wanted::whole(blocks[held..].to_vec(), rest) };
+        sidecar.gather(now, Id(job.0), wanted);
+    }
+
     fn stop(&mut self, now: Duration, job: Job, sidecar: &mut Sidecar<impl Memory>) {
-        if self.pulls.remove(&job).is_some() {
+        if let Some(Pull { sequence, .. }) = self.pulls.remove(&job) {
             self.own_pulls.retain(|it| it.0 != job);
             let pins = sidecar.take(now, Id(job.0));
             sidecar.cache.pool.release(pins);
+            sidecar.cache.pool.release(sequence.into_pins());
         } else if !self.prompts.stop(now, job, sidecar) {
             self.streams.stop(job, &mut sidecar.cache);
         }
@@ -316,6 +338,7 @@ impl Engine {
         let pins = self.streams.export(job, (tokens as usize, &blocks), &mut sidecar.cache)?;
         let (promise, due_in_ms) =
             (self.shelf.promise(), (urgency == Urgency::Waiting).then_some(0));
+        self.counters.streams_sent_away += u64::from(urgency == Urgency::Waiting);
         self.shelf.put(now, promise, pins);
         sidecar.order(now, sidecar::Order::Promise { promise, due_in_ms });
         sidecar.order(now, sidecar::Order::End { promise });

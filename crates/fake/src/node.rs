@@ -219,13 +219,15 @@ impl<M: Memory> Node<M> {
 
     #[rustfmt::skip]
     pub fn metrics(&self, now: Duration, metrics: &mut Metrics) {
-        let Counters { pass_seconds, step_seconds, pages_reused, .. } = self.counters();
+        let Counters { pass_seconds, step_seconds, pages_reused, pages_served, streams_sent_away, .. } = self.counters();
         self.worker.metrics(metrics);
         self.sidecar.metrics(now, metrics);
         self.host().metrics(metrics);
         metrics.counter("pass_seconds", "Model time spent on passes", pass_seconds);
         metrics.counter("step_seconds", "Model time spent on steps", step_seconds);
         metrics.counter("pages_reused", "Pages that a new stream found here, and was not sent", pages_reused);
+        metrics.counter("pages_served", "Pages of a cached prefix that were sent for another worker's pass", pages_served);
+        metrics.counter("streams_sent_away", "Streams whose pages were sent to another worker", streams_sent_away);
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {
@@ -238,7 +240,8 @@ impl<M: Memory> Node<M> {
 
     fn call_sidecar(&mut self, now: Duration, caller: CallerId, mut call: Call) {
         let mut asked = None;
-        if let Call::SendPages { promise, .. } = &mut call {
+        if let Call::SendPages { promise, blocks, .. } = &mut call {
+            self.engine.counters.pages_served += promise.map_or(blocks.len() as u64, |_| 0);
             *promise = promise.filter(|&it| self.engine.has_made(it));
             asked = *promise;
         }
@@ -294,6 +297,7 @@ impl<M: Memory> Node<M> {
         let own = &self.settings.address;
         match action {
             sidecar::Action::Answer(answer) => self.engine.answer(now, answer, &mut self.sidecar),
+            sidecar::Action::Progress(id) => self.engine.progressed(id),
             sidecar::Action::Transfer(transfer::Action::Reply(ITSELF, reply)) => {
                 self.sidecar.reply(now, own, reply)
             }

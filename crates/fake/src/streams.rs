@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_model::{DRAWS, PAGE_TOKENS, Profile};
 use baton_pool::Live;
-use baton_protocol::{BlockHash, Finish, TokenId};
+use baton_protocol::{BlockHash, Failure, Finish, TokenId};
 use baton_transfer::{BrokenSeal, Cache};
 use baton_transport::Memory;
 use baton_vllm::worker::{Event, Job};
@@ -156,7 +156,7 @@ impl Streams {
                 Ok(Some(_)) => self.end(place - 1, cache),
                 Err(BrokenSeal) => {
                     cache.pool.release(self.running.swap_remove(place - 1).sequence.into_pins());
-                    events.push((job, Event::BadMemory));
+                    events.push((job, Event::Broken(Failure::BadMemory)));
                 }
             }
             place -= 1;

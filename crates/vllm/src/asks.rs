@@ -49,12 +49,14 @@ struct Sending {
 }
 
 impl Asks {
-    pub(crate) fn add(&mut self, ask: Ask, outbox: &mut Outbox) {
+    pub(crate) fn add(&mut self, ask: Ask, outgoing: &mut Outgoing, outbox: &mut Outbox) {
         let is_repeated = self.waiting.iter().any(|it| it.owner == ask.owner);
         if ask.names.is_empty() || ask.names.len() != ask.destination.ticket.pages.len() {
             refuse(ask.owner, Refusal::Gone, outbox);
+            outgoing.decline(ask.destination, outbox);
         } else if self.waiting.len() >= ASKS_MAX {
             refuse(ask.owner, Refusal::Busy, outbox);
+            outgoing.decline(ask.destination, outbox);
         } else if !is_repeated && !self.sending.contains_key(&ask.owner) {
             self.waiting.push(ask);
         }
@@ -84,7 +86,11 @@ impl Asks {
         outgoing: &mut Outgoing,
         outbox: &mut Outbox,
     ) {
-        self.waiting.retain(|ask| !is_cancelled(ask.owner));
+        for ask in self.waiting.extract_if(.., |ask| is_cancelled(ask.owner)) {
+            if !self.sending.contains_key(&ask.owner) {
+                outgoing.decline(ask.destination, outbox);
+            }
+        }
         self.sending.retain(|&owner, _| !is_cancelled(owner));
         outgoing.cancel(is_cancelled, outbox);
     }

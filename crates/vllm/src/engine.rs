@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use baton_pool::PageId;
-use baton_protocol::{BlockHash, Promise};
+use baton_protocol::{BlockHash, Failure, Promise};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -97,7 +97,13 @@ pub enum Answer {
     /// room. A search has only the pages that it found, which have been checked.
     Pages { id: Id, pages: Vec<Option<PageId>> },
     /// What was wrong, and what to do.
-    Failed { id: Id, error: String },
+    Failed {
+        id: Id,
+        error: String,
+        /// How a gateway is to treat it, unless it is a broken transfer.
+        #[serde(skip)]
+        failure: Option<Failure>,
+    },
 }
 
 fn from_hex<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<BlockHash>, D::Error> {

@@ -67,6 +67,8 @@ pub(crate) struct Fetches {
     waiting: BTreeMap<Id, Fetch>,
     open: BTreeMap<AttemptId, (Id, Fetch)>,
     held: BTreeMap<Id, Live>,
+    /// Open attempts whose tickets have not been sent to their sources.
+    unbound: BTreeSet<AttemptId>,
     /// Attempts whose tickets have yet to be cancelled.
     abandoned: BTreeSet<AttemptId>,
     attempts: u64,
@@ -145,6 +147,7 @@ impl Fetches {
             waiting: BTreeMap::new(),
             open: BTreeMap::new(),
             held: BTreeMap::new(),
+            unbound: BTreeSet::new(),
             abandoned: BTreeSet::new(),
             attempts: 0,
             advanced_at: Duration::ZERO,
@@ -177,7 +180,7 @@ impl Fetches {
         self.outcomes[Outcome::Malformed as usize] += 1;
         let error = "kv_transfer_params does not name a sidecar for each rank: pass on what prefill \
             answered, and give both BatonConnector and the same tensor parallelism";
-        self.answers.push_back(Answer::Failed { id, error: error.into() });
+        self.answers.push_back(Answer::Failed { id, error: error.into(), failure: None });
     }
 
     /// Returns its pins, if it has arrived.
@@ -200,6 +203,7 @@ impl Fetches {
         if let Some((_, Fetch { source, names, extent: Extent::All(promise), .. })) =
             self.open.get(&attempt)
         {
+            self.unbound.remove(&attempt);
             let (blocks, promise) = (names.clone(), *promise);
             let call = Call::SendPages { attempt, blocks, destination, promise };
             self.actions.push_back(Action::Call(source.clone(), call));
@@ -214,7 +218,8 @@ impl Fetches {
 
     /// More of an attempt's pages have arrived, or have been checked.
     pub(crate) fn progressed(&mut self, attempt: AttemptId) {
-        let Some((_, fetch)) = self.open.get(&attempt) else { return };
+        let Some((id, fetch)) = self.open.get(&attempt) else { return };
+        self.actions.push_back(Action::Progress(*id));
         let is_slow = fetch.began_at + SLOW_AFTER < self.advanced_at;
         self.slow_reports += u64::from(is_slow && fetch.extent == Extent::All(None));
     }
@@ -330,10 +335,10 @@ impl Fetches {
         pool: &mut Pool,
         outbox: &mut Outbox,
     ) {
-        if !self.abandoned.is_empty() {
-            let is_abandoned = |owner: Owner| self.abandoned.contains(&owner.attempt);
-            incoming.cancel(now, Cause::Aborted, is_abandoned, pool, outbox);
-            self.abandoned.clear();
+        for attempt in mem::take(&mut self.abandoned) {
+            let cause =
+                if self.unbound.remove(&attempt) { Cause::Withdrawn } else { Cause::Aborted };
+            incoming.cancel(now, cause, |owner| owner.attempt == attempt, pool, outbox);
         }
         self.advanced_at = now;
         let mut may_open = !incoming.is_nic_being_replaced();
@@ -375,6 +380,7 @@ impl Fetches {
                 pool,
                 outbox,
             );
+            self.unbound.insert(owner.attempt);
             self.open.insert(owner.attempt, (id, fetch));
         }
         if now >= self.sweep_at {
@@ -464,7 +470,8 @@ impl Fetches {
     fn fail(&mut self, id: Id, fetch: &Fetch, outcome: Outcome, advice: &str) {
         self.outcomes[outcome as usize] += 1;
         let error = format!("cannot fetch from {}: {advice}", fetch.source);
-        self.answers.push_back(Answer::Failed { id, error });
+        let failure = matches!(outcome, Outcome::BadSeal).then_some(Failure::BadArrival);
+        self.answers.push_back(Answer::Failed { id, error, failure });
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_pool::{Live, Pool};
-use baton_protocol::{AttemptId, BlockHash, CallerId, Promise};
+use baton_protocol::{AttemptId, BlockHash, CallerId, Failure, Promise};
 use baton_runtime::Metrics;
 use baton_transfer::{Action, Arrived, Cache, HostTier, Outbox, Owner, Purpose, SLOTS};
 use baton_transport::Memory;
@@ -150,7 +150,10 @@ impl Prefixes {
         prefix.state = State::Held;
         let error = || "a page in host memory failed its seal: test this machine's memory".into();
         let has_failed = prefix.load == Load::Failed;
-        let answer = if has_failed { Answer::Failed { id, error: error() } } else { answer };
+        // No worker and no path is to blame, and the next attempt is sent that page.
+        let failure = Some(Failure::Preempted);
+        let answer =
+            if has_failed { Answer::Failed { id, error: error(), failure } } else { answer };
         let fetched = match answer {
             Answer::Pages { pages, .. } => pages,
             Answer::Failed { .. } if matches!(prefix.rest, Rest::Staged(..)) => {

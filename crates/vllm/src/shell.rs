@@ -162,6 +162,7 @@ impl SidecarShell {
                 let is_full = self.answers.try_send(answer).is_err() && !self.answers.is_closed();
                 assert!(!is_full, "the connector gives orders, and reads no answers");
             }
+            Action::Progress(_) => {}
             Action::Dial(peer) => {
                 self.peers.open(peer.clone());
                 self.peers.dial(driver);

@@ -187,7 +187,7 @@ impl<M: Memory> Sidecar<M> {
                 }
                 let owner = Owner { caller, attempt };
                 let ask = Ask { owner, names, destination, promise, advanced_at: now };
-                self.asks.add(ask, &mut self.outbox);
+                self.asks.add(ask, &mut self.outgoing, &mut self.outbox);
             }
             Call::CountPages { attempt, blocks: names } => {
                 let pages = self.source.count(&names, &self.cache, &self.host);
@@ -265,8 +265,11 @@ impl<M: Memory> Sidecar<M> {
                 transfer::Action::Reply(ENGINE, Reply::Progress { attempt }) => {
                     self.fetches.progressed(attempt);
                 }
-                transfer::Action::Reply(LOADER, _) => self.fetches.slow_reports += 1,
-                transfer::Action::Reply(ENGINE, _) => {}
+                transfer::Action::Reply(LOADER, Reply::Progress { attempt }) => {
+                    self.fetches.slow_reports += 1;
+                    return Some(Action::Progress(Id(attempt.0)));
+                }
+                transfer::Action::Reply(ENGINE | LOADER, _) => {}
                 action => return Some(Action::Transfer(action)),
             }
         }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
-    Account, Attachments, BlockHash, Finish, Logprob, Promise, RequestKey, Sampling, Sequence,
-    TokenId,
+    Account, Attachments, BlockHash, Failure, Finish, Logprob, Promise, RequestKey, Sampling,
+    Sequence, TokenId,
 };
 use serde::Deserialize;
 
@@ -178,8 +178,11 @@ pub enum Event {
     Resumed,
     Rejected(String),
     Failed,
-    /// One of its pages has changed in the engine's own memory.
-    BadMemory,
+    /// More of a stream's pages have come. An engine that is not [measured](super::Engine::is_measured) says so.
+    Arriving,
+    /// A page has failed its check, so the job is over.
+    #[serde(skip)]
+    Broken(Failure),
 }
 
 impl Request {

@@ -117,6 +117,11 @@ impl Shipments {
         own + self.link.load_time.min(2 * own)
     }
 
+    /// A stream that could stay where it is leaves only over a link that is mostly idle.
+    pub(super) fn is_link_short(&self) -> bool {
+        self.link.utilisation > 0.5
+    }
+
     pub(super) fn load_time(&self) -> Duration {
         self.link.load_time
     }

@@ -127,7 +127,7 @@ impl Engine {
                 Ok(Answer::Pages { id, pages }) if id.0 == wanted => {
                     return Ok(pages.into_iter().map(|page| Some(page?.0)).collect());
                 }
-                Ok(Answer::Failed { id, error }) if id.0 == wanted => return Err(error),
+                Ok(Answer::Failed { id, error, .. }) if id.0 == wanted => return Err(error),
                 _ => {}
             }
         }
