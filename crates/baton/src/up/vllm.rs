@@ -5,8 +5,9 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
+use std::sync::LazyLock;
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail};
 use baton_admin::call_admin;
@@ -33,35 +34,89 @@ pub(super) fn free_url() -> io::Result<String> {
 
 /// How many engines a vLLM with those flags has. Each gets a worker.
 pub(super) fn data_parallel_size(flags: &[String]) -> Result<u16> {
-    let words = Vec::from_iter(flags.iter().flat_map(|it| it.splitn(2, '=')));
-    let is_size =
-        |it: &&[&str]| matches!(&*it[0].replace('_', "-"), "-dp" | "--data-parallel-size");
-    let Some(&[flag, size]) = words.windows(2).rfind(is_size) else { return Ok(1) };
+    let Some((flag, size)) = value_of(flags, ["-dp", "--data-parallel-size"]) else { return Ok(1) };
     let ranks = size.parse().ok().filter(|&it| it > 0);
     ranks.with_context(|| format!("{flag} {size}: must be a number of ranks"))
 }
 
-/// Gives the vLLM of the workers at `places` its part of the machine: a GPU each, or a share of the
-/// cores. Returns flags for it.
+/// The last of vLLM's flags that has one of those names, and its value.
+fn value_of<'a>(flags: &'a [String], names: [&str; 2]) -> Option<(&'a str, &'a str)> {
+    let words = Vec::from_iter(flags.iter().flat_map(|it| it.splitn(2, '=')));
+    let found = words.windows(2).rfind(|it| names.contains(&&*it[0].replace('_', "-")))?;
+    Some((found[0], found[1]))
+}
+
+/// The GPUs that a fleet may use.
+struct Gpus {
+    /// As `CUDA_VISIBLE_DEVICES` has them.
+    names: Vec<String>,
+    /// Of the machine's smallest, where that is known.
+    memory_mib: Option<u64>,
+}
+
+impl Gpus {
+    fn find() -> Option<Self> {
+        ["/dev/nvidiactl", "/dev/kfd"].into_iter().find(|it| Path::new(it).exists())?;
+        let query = ["--query-gpu=memory.total", "--format=csv,noheader,nounits"];
+        let listed = Command::new("nvidia-smi").args(query).output().ok();
+        let listed = listed.filter(|it| it.status.success()).map(|it| it.stdout);
+        let listed = String::from_utf8(listed.unwrap_or_default()).unwrap_or_default();
+        let files = fs::read_dir("/dev/dri").into_iter().flatten().flatten();
+        let count = match listed.lines().count() {
+            0 => files.filter(|it| it.file_name().to_string_lossy().starts_with("render")).count(),
+            count => count,
+        };
+        let names: Vec<_> = match env::var("CUDA_VISIBLE_DEVICES") {
+            Ok(visible) => visible.split_terminator(',').map(|it| it.trim().into()).collect(),
+            Err(_) => (0..count.max(1)).map(|it| it.to_string()).collect(),
+        };
+        let memory_mib = listed.lines().filter_map(|it| it.trim().parse().ok()).min();
+        names.first().is_some_and(|it| it != "-1").then_some(Self { names, memory_mib })
+    }
+
+    /// Deals them out in turn, as many to a worker as it has ranks. Returns those of the workers at
+    /// `places`, and the flags with which vLLMs fit if they have to share.
+    fn deal(
+        &self,
+        places: Range<usize>,
+        workers: usize,
+        flags: &[String],
+    ) -> (String, Vec<String>) {
+        let ranks = value_of(flags, ["-tp", "--tensor-parallel-size"]);
+        let ranks = ranks.and_then(|(_, it)| it.parse::<u16>().ok()).map_or(1, usize::from);
+        let count = self.names.len();
+        let own = (places.start * ranks..places.end * ranks).take(count);
+        let own = Vec::from_iter(own.map(|it| &*self.names[it % count])).join(",");
+        let sharers = (workers * ranks).div_ceil(count) as u64;
+        let is_sized = value_of(flags, ["--gpu-memory-utilization", "--kv-cache-memory-bytes"]);
+        if sharers <= 1 || is_sized.is_some() {
+            return (own, Vec::new());
+        }
+        // vLLM would size its cache by what is free, while its neighbours are loading their weights.
+        let cache_bytes = self.memory_mib.map(|it| (it << 20) / sharers / 3);
+        let cache = cache_bytes.map(|it| format!("--kv-cache-memory-bytes={it}"));
+        let share = format!("--gpu-memory-utilization={:.3}", 0.9 / sharers as f64);
+        (own, [share].into_iter().chain(cache).collect())
+    }
+}
+
+/// Gives the vLLM of the workers at `places` its part of the machine's GPUs, or else of its cores.
+/// Returns flags to go before the user's `flags`.
 pub(super) fn share_machine(
     command: &mut Command,
     places: Range<usize>,
     workers: usize,
-) -> Vec<&'static str> {
-    let has_gpus = Path::new("/dev/nvidiactl").exists() || Path::new("/dev/kfd").exists();
-    let threads =
-        (thread::available_parallelism().map_or(1, usize::from) / (2 * workers)).clamp(1, 8);
-    let (gpus, threads) =
-        (Vec::from_iter(places.map(|it| it.to_string())).join(","), threads.to_string());
-    let defaults: &[_] = if has_gpus {
-        &[("CUDA_VISIBLE_DEVICES", &*gpus)]
-    } else {
-        &[
-            ("VLLM_CPU_OMP_THREADS_BIND", "nobind"),
-            ("OMP_NUM_THREADS", &*threads),
-            ("TORCH_COMPILE_DISABLE", "1"),
-        ]
-    };
+    flags: &[String],
+) -> Vec<String> {
+    static GPUS: LazyLock<Option<Gpus>> = LazyLock::new(Gpus::find);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let threads = (cores / (2 * workers)).clamp(1, 8).to_string();
+    let on_cpu = [
+        ("VLLM_CPU_OMP_THREADS_BIND", "nobind"),
+        ("OMP_NUM_THREADS", &*threads),
+        ("TORCH_COMPILE_DISABLE", "1"),
+    ];
+    let defaults = if GPUS.is_some() { &[][..] } else { &on_cpu };
     let everywhere = [
         ("VLLM_LOGGING_LEVEL", "ERROR"),
         ("PYTHONWARNINGS", "ignore"),
@@ -71,7 +126,10 @@ pub(super) fn share_machine(
     command.envs(
         defaults.iter().chain(&everywhere).copied().filter(|(name, _)| env::var_os(name).is_none()),
     );
-    if has_gpus { Vec::new() } else { CPU_FLAGS.split(' ').collect() }
+    let Some(gpus) = &*GPUS else { return CPU_FLAGS.split(' ').map(String::from).collect() };
+    let (own, flags) = gpus.deal(places, workers, flags);
+    command.env("CUDA_VISIBLE_DEVICES", own);
+    flags
 }
 
 /// Waits for the roster's `workers`, and returns an objective that they can meet.
@@ -109,4 +167,27 @@ fn token_time(worker: Entry) -> Option<Duration> {
     let status: Value =
         serde_json::from_str(&call_admin(&worker.admin, "GET /status", "").ok()?).ok()?;
     status["engine_pid"].as_u64().and(status["prompt_token_us"].as_u64()).map(Duration::from_micros)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_get_visible_gpus_by_their_ranks_and_share_those_that_are_too_few() {
+        let halves = "--gpu-memory-utilization=0.450 --kv-cache-memory-bytes=1048576";
+        for (visible, flags, places, own, added) in [
+            ("0,1", "", 1..2, "1", ""),
+            ("5", "", 1..2, "5", halves),
+            ("5", "--gpu_memory_utilization 0.2", 1..2, "5", ""),
+            ("7,6,GPU-a,4", "-tp 2", 1..2, "GPU-a,4", ""),
+            ("0,1,2,3", "--tensor-parallel-size=2 -dp 2", 0..2, "0,1,2,3", ""),
+            ("0,1,2", "-tp 2", 1..2, "2,0", halves),
+        ] {
+            let names = visible.split(',').map(String::from).collect();
+            let flags = Vec::from_iter(flags.split_whitespace().map(String::from));
+            let dealt = Gpus { names, memory_mib: Some(6) }.deal(places, 2, &flags);
+            assert_eq!((&*dealt.0, &*dealt.1.join(" ")), (own, added), "{visible} {flags:?}");
+        }
+    }
 }
