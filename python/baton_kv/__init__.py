@@ -12,7 +12,8 @@ versions    the versions of vLLM that it works with
 params      what counts of a client's `kv_transfer_params`
 hooks       the functions of vLLM's that it wraps
 tier        prefixes that vLLM has evicted, and a pool still has
-rank        one worker's saves and loads
+rank        what one worker asks of its sidecar
+copies      its saves and loads that are under way
 replicas    ranks that hold the same bytes, and so need only one pool
 sidecar     the process that owns the pool, and keeping one running
 copy        blocks to pages and back, with nothing but torch
@@ -56,3 +57,4 @@ def register() -> None:
     # Any other version is refused when it asks for the connector, and otherwise left alone.
     if versions.is_accepted():
         hooks.render_every_prompt()
+        hooks.refuse_fatal_prompts()

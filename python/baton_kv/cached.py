@@ -13,7 +13,7 @@ from blake3 import blake3
 from vllm.v1.request import Request
 
 from .cuts import Groups, Kind
-from .hooks import find
+from .hooks import find, on_new_blocks
 from .params import JOB_PREFIX
 
 # Of the gateway's blocks. `crates/protocol/src/blocks.rs` names them.
@@ -47,7 +47,7 @@ class Cached:
         self._changed: dict[bool, Slots] = {False: {}, True: {}}
         self._emptied: set[bool] = set()
         names = "request", "blocks", "num_cached_blocks", "num_full_blocks", "kv_cache_group_id"
-        cache, take = find(blocks, "cache_full_blocks", *names), find(blocks, "get_new_blocks")
+        cache = find(blocks, "cache_full_blocks", *names)
 
         def cache_full_blocks(**named: Any) -> None:
             cache(**named)
@@ -57,12 +57,8 @@ class Cached:
                     end = (place + 1) * named["block_size"]
                     self._changed[False][table[place].block_id] = label(request, end, group)
 
-        def get_new_blocks(*arguments: Any, **named: Any) -> Any:
-            taken = take(*arguments, **named)
-            self._changed[False] |= {it.block_id: None for it in taken}
-            return taken
-
-        blocks.cache_full_blocks, blocks.get_new_blocks = cache_full_blocks, get_new_blocks
+        blocks.cache_full_blocks = cache_full_blocks
+        on_new_blocks(blocks, lambda ids: self._changed[False].update(dict.fromkeys(ids)))
 
     def empty(self, stores: Iterable[bool] = (False, True)) -> None:
         for is_pool in stores:

@@ -1,12 +1,13 @@
-"""The four functions that the connector alone wraps, where vLLM tells a connector nothing.
+"""The functions that the connector alone wraps, where vLLM tells a connector nothing.
 
 If one is missing, vLLM does not start.
 """
 
 import functools
 import inspect
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from .params import WORKERS_KEYS, keep_only
@@ -15,6 +16,11 @@ from .params import WORKERS_KEYS, keep_only
 HARMLESS_CALLS = """check_health compute_weight_checksums flush_aux_output
     get_kv_connector_handshake_metadata get_model_inspection get_supported_tasks
     has_incomplete_weight_update list_loras save_sharded_state synchronize_device"""
+
+RUNNERS = {
+    "vllm.v1.worker.gpu.model_runner": "GPUModelRunner",
+    "vllm.v1.worker.cpu.standalone_model_runner": "StandaloneCPUModelRunner",
+}
 
 # The call by which `routes` tells the connector that this vLLM serves Baton's own worker.
 ATTACH = "baton_attach"
@@ -34,6 +40,25 @@ def render_every_prompt() -> None:
         return reuse(request, renderer, *arguments, **named)
 
     online_renderer._reused_prompt_token_ids = reused_prompt_token_ids
+
+
+def refuse_fatal_prompts() -> None:
+    """On a CPU, vLLM's Gated DeltaNet ends the engine if a prompt has only one token."""
+    from vllm.exceptions import VLLMValidationError
+    from vllm.v1.engine.input_processor import InputProcessor
+
+    process = find(InputProcessor, "process_inputs")
+
+    @functools.wraps(process)
+    def process_inputs(processor: Any, *arguments: Any, **named: Any) -> Any:
+        request, config = process(processor, *arguments, **named), processor.vllm_config
+        is_short = has_connector(config) and len(request.prompt_token_ids or ()) == 1
+        is_gated_delta = hasattr(config.model_config.hf_text_config, "linear_conv_kernel_dim")
+        if is_short and is_gated_delta and config.device_config.device_type == "cpu":
+            raise VLLMValidationError("on a CPU, this model needs a prompt of at least two tokens")
+        return request
+
+    InputProcessor.process_inputs = process_inputs  # type: ignore[method-assign, assignment]
 
 
 def cache_no_grammars() -> None:
@@ -58,6 +83,38 @@ def on_reset(manager: Any, notify: Callable[[], object]) -> None:
         return reset()
 
     manager.reset_prefix_cache = reset_prefix_cache
+
+
+def on_new_blocks(pool: Any, notify: Callable[[Iterable[int]], object]) -> None:
+    """`pool` is vLLM's `BlockPool`. Every block gets its next owner there."""
+    take = find(pool, "get_new_blocks")
+
+    def get_new_blocks(*arguments: Any, **named: Any) -> Any:
+        taken = take(*arguments, **named)
+        notify(it.block_id for it in taken)
+        return taken
+
+    pool.get_new_blocks = get_new_blocks
+
+
+def before_zeroing(notify: Callable[[Any], object]) -> None:
+    """Gives each step's metadata. These runners may call `handle_preemptions` only after they have
+    zeroed new blocks, and copied into them.
+    """
+
+    def wrap(runner: Any) -> None:
+        update = find(runner, "update_requests", "scheduler_output")
+
+        def update_requests(self: Any, scheduler_output: Any) -> Any:
+            if metadata := scheduler_output.kv_connector_metadata:
+                notify(metadata)
+            return update(self, scheduler_output)
+
+        runner.update_requests = update_requests
+
+    for path, name in RUNNERS.items():
+        if module := sys.modules.get(path):
+            wrap(find(module, name))
 
 
 def on_calls(

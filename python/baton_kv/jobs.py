@@ -21,7 +21,6 @@ from vllm.v1.request import Request
 
 from .params import JOB_PREFIX
 from .renders import leave_grammars_to_trials
-from .support import layer_specs
 
 # An `Event` of `crates/vllm/src/worker/link.rs`, as serde writes it.
 Event = dict[str, object] | str
@@ -48,15 +47,8 @@ class Inputs:
         leave_grammars_to_trials(config)
         self._core, self._tasks = core, core.get_supported_tasks()
         self._processor = InputProcessor(config)
-        # On a CPU, vLLM's Gated DeltaNet ends the engine if a prompt has only one token.
-        groups = core.scheduler.kv_cache_manager.kv_cache_config.kv_cache_groups
-        kinds = (str(getattr(spec, "mamba_type", "")) for it in groups for spec in layer_specs(it))
-        is_cpu = config.device_config.device_type == "cpu"
-        self._needs_two_tokens = is_cpu and any("GDN" in it for it in kinds)
 
     def prepare(self, body: dict[str, Any], tokens: list[int]) -> Request:
-        if self._needs_two_tokens and len(tokens) == 1:
-            raise Rejected("on a CPU, this model needs a prompt of at least two tokens")
         try:
             # The processor checks the real tokens, and is quicker.
             given = GenerateRequest.model_validate(body | {"token_ids": [0]})

@@ -8,13 +8,14 @@ from collections.abc import Iterable
 
 from vllm.distributed import get_tp_group
 
-from .copy import Blocks
+from .copies import in_batches
+from .copy import Copier
 from .rank import Progress, Rank
 
 
 class Replicas:
-    def __init__(self, groups: list[Blocks]) -> None:
-        self._groups = groups
+    def __init__(self, copier: Copier) -> None:
+        self._copier = copier
         # The same on every rank, so that all take part in the same broadcasts.
         self._loading: set[str] = set()
 
@@ -27,7 +28,9 @@ class Replicas:
             return Progress(set(), set(), [])
         ranks = get_tp_group()
         progress: Progress = ranks.broadcast_object(first and first.finish(aborted))
-        for number, group in enumerate(self._groups):
-            group.share([block for it, block in progress.filled if it == number], ranks.broadcast)
+        for number, copies in in_batches(enumerate(progress.filled), self._copier):
+            group, blocks = self._copier.groups[number], [block for _, block in copies]
+            ranks.broadcast(rows := group.gather(blocks, self._copier.rows(len(blocks))))
+            group.scatter(blocks, rows)
         self._loading -= progress.ended
         return progress

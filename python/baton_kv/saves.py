@@ -1,7 +1,7 @@
 """The scheduler's side of saving: which blocks go to the pool in each step.
 
 A prompt's trunk is saved after each chunk, and its tail after the step that reaches its cut. So vLLM
-holds no block for anyone. With CPU offload, a prompt also leaves one checkpoint for its next turn,
+holds no block for anyone, and the ranks are told of each that is to be written again. With CPU offload, a prompt also leaves one checkpoint for its next turn,
 and an answer leaves one wherever vLLM could resume from it.
 """
 
@@ -15,6 +15,7 @@ from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request, RequestStatus
 
 from .cuts import Block, Groups, Kind, Page, blocks_of, reads_no_cache
+from .hooks import on_new_blocks
 from .names import Names
 
 
@@ -22,6 +23,10 @@ from .names import Names
 class SaveOrders:
     """What every rank is to do in one step. Blocks are by their pages' names."""
 
+    # The IDs of the blocks that have a new owner in this step.
+    reused: set[int] = field(default_factory=set)
+    # Those of the blocks below that their own request may still write.
+    changing: set[Block] = field(default_factory=set)
     # Before the forward pass, which may move a state on. No request depends on these.
     early: dict[str, Block] = field(default_factory=dict)
     # Blocks that will be sent partly filled, and are cleared of their last owner's bytes first.
@@ -68,7 +73,10 @@ class Saves:
         self._answers: dict[str, _Sequence] = {}
         self._moves: list[tuple[_Sequence, int]] = []
         self._offers: list[_Offer] = []
-        self._clears: list[Block] = []
+        # Those that may be handed off at any step.
+        self._streams: dict[str, Request] = {}
+        self._orders = SaveOrders()
+        on_new_blocks(manager.block_pool, lambda ids: self._orders.reused.update(ids))
 
     def add_prompt(self, request: Request, salt: str) -> Names:
         tokens, cut = request.all_token_ids[:], self._groups.cut(request.num_tokens)
@@ -84,6 +92,9 @@ class Saves:
     def add_answer(self, request: Request, names: Names) -> None:
         """Its blocks will be saved as they fill, its prompt's first."""
         self._answers[request.request_id] = _Sequence(request, names)
+
+    def add_stream(self, request: Request) -> None:
+        self._streams[request.request_id] = request
 
     def add_move(self, request: Request, names: Names) -> int | None:
         """Saves a running request as it stands before the next step. Returns its cut, if it has one."""
@@ -101,6 +112,7 @@ class Saves:
     def remove(self, request: Request) -> None:
         self._prompts.pop(request.request_id, None)
         self._answers.pop(request.request_id, None)
+        self._streams.pop(request.request_id, None)
 
     def reset(self, new_salt: Callable[[], str]) -> None:
         """A prompt that is under way takes new names. Nothing else that is here is saved."""
@@ -111,19 +123,22 @@ class Saves:
         self._answers, self._moves, self._offers = {}, [], []
 
     def allocated(self, request: Request, tables: tuple[list[int], ...]) -> None:
-        """vLLM does not clear a ring."""
-        if request.request_id in self._prompts:
+        """vLLM does not clear a ring. A stream is admitted once more, after its ring was loaded."""
+        id = request.request_id
+        if id in self._prompts or (id in self._streams and not request.num_computed_tokens):
             rings = (it.number for it in self._groups.all if it.kind is Kind.RING)
-            self._clears += [(ring, tables[ring][0]) for ring in rings]
+            self._orders.clears += [(ring, tables[ring][0]) for ring in rings]
 
     def orders(self, step: SchedulerOutput) -> SaveOrders:
-        orders, self._clears = SaveOrders(clears=self._clears), []
+        orders = self._orders
         self._save_offers(step, orders)
         for id, count in step.num_scheduled_tokens.items():
             if (prompt := self._prompts.get(id)) and prompt.cut and not prompt.is_staged:
                 self._save_chunk(prompt, count, orders)
             if answer := self._answers.get(id):
                 self._save_answer(answer, count, orders)
+            if stream := self._streams.get(id):
+                self._clear_partial_blocks(stream, count, stream.num_computed_tokens + count)
         moves, self._moves = self._moves, []
         for it, cut in moves:
             # It may have ended or been preempted since, or have had drafts rejected.
@@ -131,19 +146,14 @@ class Saves:
                 orders.early |= self._blocks(it, self._groups.pages(0, cut))
         for name in orders.needed.keys() & orders.optional.keys():
             del orders.optional[name]
+        self._orders = SaveOrders()
         return orders
 
     def _save_chunk(self, prompt: _Prompt, count: int, orders: SaveOrders) -> None:
         groups, request, cut = self._groups, prompt.request, prompt.cut
         start = request.num_computed_tokens
         end = min(start + count, cut)
-        # Replayed tokens are computed again, but their blocks are not written.
-        replayed = request.replay_start and request.replay_start + groups.replay_tokens
-        for it in groups.all:
-            last = cut - cut % it.block_tokens
-            is_partial = it.kind in (Kind.FULL, Kind.WINDOW) and last < cut
-            if is_partial and max(start, replayed) <= last < start + count:
-                orders.clears += self._blocks(prompt, list(it.pages(cut, cut))[-1:]).values()
+        self._clear_partial_blocks(request, count, cut)
         if self.keeps_checkpoints and start <= (last := groups.aligned(cut)) <= end:
             orders.optional |= self._blocks(prompt, self._windows(0, last))
         if end < cut:
@@ -153,6 +163,18 @@ class Saves:
             # The trunk is named again, since the pool may have passed over or evicted some of it.
             orders.needed |= self._blocks(prompt, groups.pages(0, cut))
             prompt.is_staged = True
+
+    def _clear_partial_blocks(self, request: Request, count: int, cut: int) -> None:
+        """Those that this step begins to fill, and that a hand-off at `cut` would send partly filled."""
+        start = request.num_computed_tokens
+        # Replayed tokens are computed again, but their blocks are not written.
+        replayed = request.replay_start and request.replay_start + self._groups.replay_tokens
+        for it in self._groups.all:
+            last = cut - cut % it.block_tokens
+            is_begun = max(start, replayed) <= last < min(cut, start + count)
+            if is_begun and it.kind in (Kind.FULL, Kind.WINDOW):
+                tables = self._manager.get_block_ids(request.request_id)
+                self._orders.clears += blocks_of(list(it.pages(cut, cut))[-1:], tables).values()
 
     def _save_answer(self, answer: _Sequence, count: int, orders: SaveOrders) -> None:
         """Drafts and undrawn tokens do not count."""
@@ -184,6 +206,7 @@ class Saves:
         for it in self._offers:
             if pool.blocks[it.block[1]].block_hash == it.hash and it.block[1] not in unwritten:
                 orders.early[it.name] = it.block
+                orders.changing.add(it.block)
         self._offers = []
         for id, offers in offered.items() if self.keeps_checkpoints else ():
             sequence = self._prompts.get(id) or self._answers.get(id)
@@ -214,7 +237,14 @@ class Saves:
         if not pages:
             return {}
         tables = self._manager.get_block_ids(sequence.request.request_id)
-        return sequence.names.of_blocks(blocks_of(pages, tables))
+        blocks = blocks_of(pages, tables)
+        self._orders.changing |= {it for page, it in blocks.items() if self._may_change(page)}
+        return sequence.names.of_blocks(blocks)
+
+    def _may_change(self, page: Page) -> bool:
+        group = self._groups.all[page.group]
+        is_whole = group.is_cached and page.end - page.start == group.block_tokens
+        return not (is_whole and group.kind in (Kind.FULL, Kind.WINDOW))
 
     def _shorten(self, request: Request, cut: int) -> None:
         """Its one token is then not the answer's first, which routers take from decode."""

@@ -127,7 +127,7 @@ class Sidecar:
         self.pages: int = hello["pages"]
         with open(memory, "r+b") as file:
             pool = torch.frombuffer(mmap.mmap(file.fileno(), 0), dtype=torch.uint8)
-        self._pool = pool.view(self.pages, hello["stride"])
+        self.pool = pool.view(self.pages, hello["stride"])
         self.is_wanted = True
         self.is_followed = self._has_reported = False
         self._labels: dict[Future[Pages], list[str]] = {}
@@ -140,12 +140,12 @@ class Sidecar:
         """Asks for a page to fill for each name that the pool lacks. Follow it with `filled`."""
         return self._ask(op="stage", names=names, is_optional=is_optional)
 
-    def filled(self, id: int) -> None:
-        self._send(op="filled", id=id)
-
-    def unstage(self, id: int) -> None:
-        """Gives a stage's pages back unfilled. Its answer still comes."""
-        self._send(op="release", id=id)
+    def filled(self, id: int, part: list[int] | None = None) -> None:
+        """With `part`, only those of its pages are sealed now, and the stage goes on."""
+        if part is None:
+            self._send(op="filled", id=id)
+        else:
+            self._send(op="part", id=id, part=next(self._ids), pages=part)
 
     def search(self, names: list[str], holder: object) -> tuple[int, Future[Pages]]:
         """As many of the first pages as can be found, checked. Follow it with `release`."""
@@ -200,13 +200,13 @@ class Sidecar:
                         if "error" in answer:
                             future.set_exception(TransferError(answer["error"]))
                         else:
-                            future.set_result(Pages(self._pool, answer["pages"]))
+                            future.set_result(Pages(self.pool, answer["pages"]))
         except OSError as error:
             return "is silent" if isinstance(error, TimeoutError) else "has died"
         finally:
             self._end()
             # The next sidecar may need the memory.
-            del self._pool
+            del self.pool
             with self._lock:
                 unanswered, self._unanswered = self._unanswered or {}, None
             for future in unanswered.values():
@@ -265,8 +265,8 @@ def _dead() -> TransferError:
 class Supervisor:
     """Keeps a sidecar running, always at the same addresses. `sidecar` is the latest, dead or alive."""
 
-    def __init__(self, settings: Settings) -> None:
-        self._is_stopping = False
+    def __init__(self, settings: Settings, pin: Callable[[torch.Tensor], bool]) -> None:
+        self._is_stopping, self._pin = False, pin
         self._layout = settings.layout
         # Held while a sidecar starts, so that none starts with a layout that has been replaced.
         self._starting = threading.Lock()
@@ -297,7 +297,10 @@ class Supervisor:
             began = time.monotonic()
             try:
                 with self._starting:
-                    self.sidecar = sidecar = Sidecar(replace(settings, layout=self._layout))
+                    sidecar = Sidecar(replace(settings, layout=self._layout))
+                    if not self._pin(sidecar.pool):
+                        log.warning("Baton cannot pin its pool, so copies are slow: lower `pages`")
+                    self.sidecar = sidecar
             except Exception as error:  # noqa: BLE001 - the thread must not end unheard
                 if not first.done():
                     return first.set_exception(error)

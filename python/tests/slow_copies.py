@@ -2,24 +2,24 @@
 
 import os
 import time
-from collections.abc import Iterator
 from pathlib import Path
+from threading import Lock
 from typing import Any
 
-from baton_kv import copy, rank
+from baton_kv import copy
 
-pieces = copy.Blocks._pieces
+move, one_at_a_time = copy.Copier._move, Lock()
 
 
-def slow_pieces(blocks: copy.Blocks, *arguments: Any) -> Iterator[Any]:
-    for piece in pieces(blocks, *arguments):
+def slow_move(*arguments: Any) -> None:
+    with one_at_a_time:
         began, seconds = time.monotonic(), Path(os.environ["SLOW_COPIES"])
-        while time.monotonic() < began + float(seconds.read_text() or 0) / len(blocks._layers):
+        while time.monotonic() < began + float(seconds.read_text() or 0):
             time.sleep(0.002)
-        yield piece
+    move(*arguments)
 
 
 class SlowCopies:
     # A test's longest prompt has few blocks.
-    copy.BLOCKS_AT_ONCE = rank.BLOCKS_AT_ONCE = 1
-    copy.Blocks._pieces = slow_pieces
+    copy.BATCH_BYTES = 1
+    copy.Copier._move = slow_move

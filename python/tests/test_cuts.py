@@ -251,6 +251,20 @@ def test_a_ring_or_partial_block_carries_nothing_of_its_last_owner() -> None:
             assert not prefill.memory[block, 5 : prefill.layers[group].block].any()
 
 
+@pytest.mark.parametrize("shape", ["full", "replayed"])
+def test_nor_does_one_of_a_stream_that_is_handed_off(shape: str) -> None:
+    with engines(1, SHAPES[shape]) as (decode,):
+        request = decode.add(text(2 * BLOCK - 2), 30, baton_stream="")
+        while request.num_output_tokens < 3:
+            decode.step()
+        filled = decode.connector.hand_off(request)["baton_cut"] - 2 * BLOCK
+        decode.step()
+        orders = decode.saves[-1]
+        group, block = [it for it in orders.early.values() if it[0] == 0][-1]
+        assert 0 < filled < 4 and not decode.memory[block, 5 : decode.layers[group].block].any()
+        decode.finish(request)
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 @pytest.mark.parametrize("retention", [0, None])
 def test_cancels_and_preemptions_in_small_caches(shape: str, retention: int | None) -> None:

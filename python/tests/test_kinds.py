@@ -110,10 +110,12 @@ def test_a_prompt_of_one_token_ends_no_engine(model: Model) -> None:
     body = {"model": "model", "prompt": [1000], "max_tokens": 4}
     url, headers = f"{model.fleet.gateways[0].api}/v1/completions", {"Authorization": "Bearer a"}
     response = HTTP.post(url, json=body, headers=headers)
+    alone = HTTP.post(f"{model.decode.url}/v1/completions", json=body)
     if model.name == "gated-delta":
         assert response.status_code == 400 and "at least two tokens" in response.text
+        assert alone.status_code == 400 and "at least two tokens" in alone.text
     else:
-        assert response.status_code == 200
+        assert response.status_code == alone.status_code == 200
     assert all(HTTP.get(f"{it.url}/health").is_success for it in model.fleet.engines)
 
 

@@ -185,7 +185,6 @@ def test_its_cache_is_accepted_and_each_group_is_copied_alone(model: str) -> Non
     for group in planned:
         theirs, ours = (Blocks(map(it.get, group.layer_names), BLOCKS) for it in (source, target))
         pool = torch.zeros(1, -(-theirs.block_bytes // 128) * 128, dtype=torch.uint8)
-        theirs.copy_out([2], pool, [0])
-        ours.copy_in([5], pool, [0])
+        ours.scatter([5], theirs.gather([2], pool))
         for name in group.layer_names:
             assert torch.equal(*(it.view(torch.uint8) for it in (source[name][2], target[name][5])))

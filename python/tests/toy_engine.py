@@ -141,7 +141,10 @@ class Engine:
             mock.patch.object(VllmConfig, "num_prefill_lookahead_tokens", lookahead),
             mock.patch.object(VllmConfig, "num_hash_lookahead_tokens", lookahead, create=True),
             mock.patch.multiple(
-                connector.hooks, on_calls=mock.Mock(), cache_no_grammars=mock.Mock()
+                connector.hooks,
+                on_calls=mock.DEFAULT,
+                cache_no_grammars=mock.DEFAULT,
+                before_zeroing=mock.DEFAULT,
             ),
             mock.patch.object(connector, "get_kv_transfer_group", lambda: self.worker),
             mock.patch.object(connector, "get_tensor_model_parallel_rank", lambda: 0),
@@ -211,6 +214,8 @@ class Engine:
 
     def evict(self) -> None:
         """Empties vLLM's own cache and fills it with noise. The pool stays."""
+        for batch in self.worker._rank.saving.under_way():
+            batch.copied.result()
         manager = self.scheduler.kv_cache_manager
         manager.evict_blocks(set(range(len(self.memory))))
         self.memory[:] = torch.randint(1 << 40, self.memory.shape).numpy()
@@ -229,6 +234,7 @@ class Engine:
 
     def _execute(self, step: Any) -> ModelRunnerOutput:
         """In the order of vLLM's model runners."""
+        self.worker.handle_preemptions(step.kv_connector_metadata)
         for block in step.new_block_ids_to_zero or ():
             self.memory[block] = 0
         for it in step.kv_cache_block_copies or ():

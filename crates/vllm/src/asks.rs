@@ -4,11 +4,13 @@
 //! waiting ── its next pages are here ──▶ sending ── the last has left ──▶ sent
 //!    └───── its next page is neither here, being staged or loaded, nor promised ─────▶ gone
 //! ```
+//!
+//! One caller's asks under one promise are the *pieces* of a prompt, and leave in their order.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{BlockHash, Destination, Promise, Refusal, Reply};
+use baton_protocol::{AttemptId, BlockHash, Destination, Promise, Refusal, Reply};
 use baton_transfer::{Cache, HostTier, Outbox, Outgoing, Owner};
 use baton_transport::Memory;
 use baton_transport::send::{Event, TransferId};
@@ -46,6 +48,16 @@ struct Sending {
     promise: Option<Promise>,
     /// Those of its ticket that have not left, staged or not.
     pages_left: usize,
+    /// How many pieces were before it. Its deadline is so many nanoseconds later than theirs.
+    place: u64,
+    told_at: Duration,
+}
+
+impl Sending {
+    fn schedule(&self, due_at: Duration, outgoing: &mut Outgoing, outbox: &mut Outbox) {
+        let due_at = due_at.saturating_add(Duration::from_nanos(self.place));
+        outgoing.schedule(self.transfer, due_at, outbox);
+    }
 }
 
 impl Asks {
@@ -72,7 +84,7 @@ impl Asks {
     ) {
         self.promises.schedule(promise, due_at);
         for sending in self.sending.values().filter(|it| it.promise == Some(promise)) {
-            outgoing.schedule(sending.transfer, due_at, outbox);
+            sending.schedule(due_at, outgoing, outbox);
         }
     }
 
@@ -95,14 +107,36 @@ impl Asks {
         outgoing.cancel(is_cancelled, outbox);
     }
 
-    /// Call it before `outgoing` has the event.
-    pub(crate) fn follow(&mut self, event: &Event, outgoing: &Outgoing) {
+    /// Call it before `outgoing` has the event. Later pieces are told that their turn is nearer.
+    pub(crate) fn follow(
+        &mut self,
+        now: Duration,
+        event: &Event,
+        outgoing: &Outgoing,
+        outbox: &mut Outbox,
+    ) {
         let Some((owner, _, pages_left)) = outgoing.pages_left_after(event) else { return };
+        let promise = self.sending.get(&owner).and_then(|it| it.promise);
+        for later in Vec::from_iter(pieces(&self.sending, owner, promise).filter(|&it| it > owner))
+        {
+            self.renew(now, later, outbox);
+        }
         if let Event::Ended { .. } = event {
             self.sending.remove(&owner);
             self.waiting.retain(|ask| ask.owner != owner);
         } else if let Some(sending) = self.sending.get_mut(&owner) {
             sending.pages_left = pages_left;
+        }
+    }
+
+    /// A slow copy has got further, so those who wait for pages that are being staged go on waiting.
+    pub(crate) fn wait_for_copy(&mut self, now: Duration, source: &Source, outbox: &mut Outbox) {
+        let behind = self.waiting.iter().filter(|it| source.is_staging(&it.names[0]));
+        for (owner, promise) in Vec::from_iter(behind.map(|it| (it.owner, it.promise))) {
+            if promise.is_some_and(|it| !self.promises.is_pending(it)) {
+                accept(owner, outbox);
+            }
+            self.renew(now, owner, outbox);
         }
     }
 
@@ -133,21 +167,32 @@ impl Asks {
                 continue;
             }
             // Its connections are made while its first pages are computed.
-            let sending = self.sending.entry(ask.owner).or_insert_with(|| {
-                let transfer = outgoing.open(now, ask.owner, ask.destination.clone(), outbox);
+            if !self.sending.contains_key(&ask.owner) {
+                let sending = Sending {
+                    transfer: outgoing.open(now, ask.owner, ask.destination.clone(), outbox),
+                    promise: ask.promise,
+                    pages_left: ask.names.len(),
+                    place: pieces(&self.sending, ask.owner, ask.promise).count() as u64,
+                    told_at: now,
+                };
                 if let Some(due_at) = ask.promise.and_then(|it| self.promises.due_at(it)) {
-                    outgoing.schedule(transfer, due_at, outbox);
+                    sending.schedule(due_at, outgoing, outbox);
                 }
-                Sending { transfer, promise: ask.promise, pages_left: ask.names.len() }
-            });
+                self.sending.insert(ask.owner, sending);
+            }
             if count > 0 {
                 ask.names.drain(..count);
                 self.pages_sent_early += if is_pending { count as u64 } else { 0 };
-                outgoing.send(now, sending.transfer, pins, &mut cache.pool, outbox);
+                outgoing.send(
+                    now,
+                    self.sending[&ask.owner].transfer,
+                    pins,
+                    &mut cache.pool,
+                    outbox,
+                );
             }
             if ask.names.is_empty() && ask.promise.is_some() {
-                let Owner { caller, attempt } = ask.owner;
-                outbox.reply(caller, Reply::Accepted { attempt, cached_tokens: 0 });
+                accept(ask.owner, outbox);
             }
         }
         self.waiting.retain(|ask| !ask.names.is_empty());
@@ -157,13 +202,15 @@ impl Asks {
         }
     }
 
-    /// For each promise that is being sent, the most pages that any of its asks still needs.
+    /// For each promise that is being sent, the most pages that any caller still needs.
     pub(crate) fn pages_left(&self) -> BTreeMap<Promise, usize> {
-        let mut pages = BTreeMap::new();
-        for Sending { promise, pages_left, .. } in self.sending.values() {
-            if let Some(most) = promise.map(|it| pages.entry(it).or_default()) {
-                *most = *pages_left.max(most);
-            }
+        let (mut pages, mut by_caller) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+        for (owner, sending) in &self.sending {
+            let Some(promise) = sending.promise else { continue };
+            let needed = by_caller.entry((owner.caller, promise)).or_default();
+            *needed += sending.pages_left;
+            let most = pages.entry(promise).or_default();
+            *most = (*needed).max(*most);
         }
         pages
     }
@@ -175,6 +222,29 @@ impl Asks {
     pub(crate) fn wake_at(&self) -> Option<Duration> {
         self.waiting.iter().map(|ask| ask.advanced_at + WAIT_MAX).min()
     }
+
+    fn renew(&mut self, now: Duration, owner: Owner, outbox: &mut Outbox) {
+        self.waiting.iter_mut().filter(|it| it.owner == owner).for_each(|it| it.advanced_at = now);
+        if let Some(sending) = self.sending.get_mut(&owner) {
+            outbox.progress(now, owner, &mut sending.told_at);
+        }
+    }
+}
+
+/// Those that are being sent to the same caller under that promise.
+fn pieces(
+    sending: &BTreeMap<Owner, Sending>,
+    Owner { caller, .. }: Owner,
+    promise: Option<Promise>,
+) -> impl Iterator<Item = Owner> {
+    let [first, last] = [0, u64::MAX].map(|it| Owner { caller, attempt: AttemptId(it) });
+    let is_piece = move |it: &Sending| promise.is_some() && it.promise == promise;
+    sending.range(first..=last).filter(move |(_, it)| is_piece(it)).map(|(&owner, _)| owner)
+}
+
+/// Its pages have all been computed.
+fn accept(Owner { caller, attempt }: Owner, outbox: &mut Outbox) {
+    outbox.reply(caller, Reply::Accepted { attempt, cached_tokens: 0 });
 }
 
 /// Whether an ask's next pages are coming from host memory. Begins that load, if it can.

@@ -37,6 +37,8 @@ pub enum Order {
     },
     /// The connector has filled them, and will not touch them again.
     Filled { id: Id },
+    /// Likewise for some of them, which become the stage `part`. The first goes on with the rest.
+    Part { id: Id, part: Id, pages: Vec<PageId> },
     /// Asks that name this promise wait for their pages, which should have left within that time, or
     /// else go last. If it is said again, only the deadline changes.
     Promise { promise: Promise, due_in_ms: Option<u32> },
@@ -74,7 +76,7 @@ pub enum Order {
     },
     /// The connector has read the pages of a fetch or a search, or no longer wants those of any order.
     Release { id: Id },
-    /// The connector is slow with a copy, and has got further. Its engine makes no token meanwhile.
+    /// The connector is slow with a copy, and has got further.
     Copying,
     /// Forgets every cached page.
     Empty,

@@ -254,6 +254,10 @@ impl Fetches {
                     fetch.began_at = now;
                 }
             }
+            Reply::Progress { attempt } => {
+                incoming.shorten_lease(now, Owner { caller: ENGINE, attempt }, Duration::MAX);
+                self.progressed(attempt);
+            }
             Reply::Sent { attempt, .. } => {
                 let Some((_, fetch)) = self.open.get_mut(&attempt) else { return };
                 let owner = Owner { caller: ENGINE, attempt };

@@ -134,6 +134,10 @@ impl<M: Memory> Sidecar<M> {
                 self.fetches.actions.push_back(Action::Answer(Answer::Pages { id, pages }));
             }
             Order::Filled { id } => self.source.filled(id, &mut self.cache, &mut self.outbox),
+            Order::Part { id, part, pages } => {
+                self.source.split(id, part, &pages, &mut self.cache.pool);
+                self.source.filled(part, &mut self.cache, &mut self.outbox);
+            }
             Order::Promise { promise, due_in_ms } => {
                 let due_at =
                     due_in_ms.map_or(Duration::MAX, |it| now + Duration::from_millis(it.into()));
@@ -157,7 +161,10 @@ impl<M: Memory> Sidecar<M> {
                 let pages = names.iter().map(|&it| Some(self.cache.find(it)?.id)).collect();
                 self.fetches.actions.push_back(Action::Answer(Answer::Pages { id, pages }));
             }
-            Order::Copying => self.copy_reports += 1,
+            Order::Copying => {
+                self.copy_reports += 1;
+                self.asks.wait_for_copy(now, &self.source, &mut self.outbox);
+            }
             Order::Empty => self.cache.discard_all(),
             Order::Release { id } => {
                 let pins = self.fetches.release(id);
@@ -230,7 +237,7 @@ impl<M: Memory> Sidecar<M> {
                 (Purpose::Move(direction), verdict) => self.host.copied(direction, verdict),
             },
             Event::Send(event) => {
-                self.asks.follow(&event, outgoing);
+                self.asks.follow(now, &event, outgoing, outbox);
                 outgoing.handle_event(now, event, &mut cache.pool, outbox);
             }
             Event::Nic(event) => incoming.handle_event(now, event, cache, outbox),

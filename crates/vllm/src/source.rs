@@ -5,8 +5,9 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::mem;
 
-use baton_pool::{Live, Page, PageId};
+use baton_pool::{Live, Page, PageId, Pool};
 use baton_protocol::BlockHash;
 use baton_transfer::{Action, Cache, HostTier, Outbox, Sabotage};
 use baton_transport::Memory;
@@ -21,6 +22,7 @@ pub(crate) struct Source {
     remembered: Option<FxHashMap<BlockHash, PageId>>,
 }
 
+#[derive(Default)]
 struct Stage {
     /// Pages that were here already. Pinning them puts off their eviction.
     found: Live,
@@ -45,8 +47,7 @@ impl Source {
         is_optional: bool,
         cache: &mut Cache<impl Memory>,
     ) -> Vec<Option<PageId>> {
-        let (found, blank) = (Live::default(), Live::default());
-        let mut stage = Stage { found, blank, names: Vec::new(), jobs_left: None };
+        let mut stage = Stage::default();
         // All of them first, or making room for one would evict another.
         let mut missing = Vec::new();
         for (place, &name) in names.iter().enumerate() {
@@ -79,6 +80,23 @@ impl Source {
         stage.jobs_left = Some(jobs.len());
         outbox.actions.extend(jobs.into_iter().map(Action::Job));
         self.publish(cache);
+    }
+
+    /// Makes a stage of some of another's blank pages. That keeps a pin on them, as if it had found them.
+    pub(crate) fn split(&mut self, id: Id, part: Id, pages: &[PageId], pool: &mut Pool) {
+        let Some(stage) = self.stages.get_mut(&id).filter(|it| it.jobs_left.is_none()) else {
+            return;
+        };
+        let (blank, names) = (mem::take(&mut stage.blank), mem::take(&mut stage.names));
+        let mut new = Stage::default();
+        for (&page, name) in blank.pages().iter().zip(names) {
+            let is_taken = pages.contains(&page.id) && pool.pin(&mut stage.found, page);
+            let owner = if is_taken { &mut new } else { &mut *stage };
+            assert!(pool.pin(&mut owner.blank, page), "it is pinned");
+            owner.names.push(name);
+        }
+        pool.release(blank);
+        assert!(self.stages.insert(part, new).is_none(), "the connector used an id twice");
     }
 
     /// Frees the pages of a stage that the engine will not fill.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use baton_pool::PageId;
 use baton_protocol::{BlockHash, Call, CallerId, NodeId, Promise};
 use baton_transfer::{Action as Transfer, Sabotage, devices::Event};
 use baton_transport::SharedMemory;
@@ -67,6 +68,14 @@ impl Pair {
     fn fetch(&mut self, id: u64, numbers: &[u8], promise: Option<Promise>) {
         let (id, names, source) = (Id(id), names(numbers), SOURCE.into());
         self.decode.order(self.now, Order::Fetch { id, names, source, promise });
+        self.settle();
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
+        self.source.tick(self.now);
+        self.decode.handle(self.now, Event::Nic(verbs::Event::Pong));
+        self.decode.tick(self.now);
         self.settle();
     }
 
@@ -146,6 +155,54 @@ fn each_chunks_pages_leave_as_they_are_staged_and_in_their_order() {
     assert_eq!((pair.sends(), pair.errors.len()), (vec![1, 2], 0));
     assert_eq!(pair.source.pool().available(), PAGES as usize);
     assert!(pair.source.link(pair.now).pages_left.is_empty());
+}
+
+#[test]
+fn a_part_of_a_stage_leaves_while_the_rest_is_being_filled() {
+    let mut pair = Pair::in_mid_prompt();
+    pair.order(Order::Stage { id: Id(8), names: names(&[2, 3]), is_optional: false });
+    pair.order(Order::Part { id: Id(8), part: Id(9), pages: vec![PageId(1)] });
+    assert_eq!(pair.sends(), [1, 1]);
+    pair.order(Order::Filled { id: Id(8) });
+    assert_eq!(pair.sends(), [1, 1, 1]);
+    pair.end_transfer(1, Outcome::Sent);
+    assert_eq!(pair.source.pool().available(), PAGES as usize);
+}
+
+#[test]
+fn a_prompts_pieces_leave_in_order_and_the_later_wait_while_the_earlier_advance() {
+    let mut pair = Pair::new();
+    pair.order(Order::Promise { promise: PROMISE, due_in_ms: Some(0) });
+    (1..4).for_each(|it| pair.fetch(it.into(), &[it], Some(PROMISE)));
+    assert_eq!(pair.source.link(pair.now).pages_left[&PROMISE], 3);
+    let due_at = |command: &send::Command| match command {
+        send::Command::Schedule { due_at, .. } => Some(due_at.as_nanos()),
+        _ => None,
+    };
+    assert_eq!(Vec::from_iter(pair.sender.iter().filter_map(due_at)), [0, 1, 2]);
+    for piece in 1..4 {
+        pair.wait(15);
+        pair.stage(&[piece]);
+        let (id, pages_sent) = (TransferId(piece.into()), 1);
+        pair.source.handle(pair.now, Event::Send(send::Event::Progress { id, pages_sent }));
+        pair.settle();
+        pair.decode.order(pair.now, Order::Release { id: Id(piece.into()) });
+    }
+    assert_eq!((pair.sends(), pair.errors.len()), (vec![1, 1, 1], 0));
+}
+
+#[test]
+fn an_ask_waits_for_a_slow_copy_only_while_that_gets_further() {
+    let mut pair = Pair::in_mid_prompt();
+    pair.order(Order::Stage { id: Id(9), names: names(&[2, 3]), is_optional: false });
+    pair.order(Order::End { promise: PROMISE });
+    for _ in 0..3 {
+        pair.wait(15);
+        pair.order(Order::Copying);
+    }
+    assert_eq!((pair.sends(), pair.errors.len()), (vec![1], 0));
+    pair.wait(20);
+    assert!(pair.is_gone());
 }
 
 #[test]

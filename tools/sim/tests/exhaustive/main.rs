@@ -8,6 +8,7 @@
 //!
 //! Over RDMA, a [`device`] checks and copies in place of the NIC.
 
+mod copies;
 mod device;
 mod model;
 mod replay;
