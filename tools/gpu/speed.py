@@ -1,0 +1,110 @@
+"""Times Baton and NIXL over TCP by turns, three times each. All figures are in milliseconds."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from itertools import pairwise
+from pathlib import Path
+from statistics import mean, median
+
+import psutil
+from rig import (
+    FOLDER,
+    IS_GPU,
+    Answer,
+    Server,
+    ask,
+    body,
+    for_decode,
+    now,
+    prompt,
+    running,
+    say,
+    write_model,
+)
+
+TOKEN_BYTES, STREAMS, RUNS = 128 << 10, 8, 3
+Fleets = dict[str, list[Server]]
+
+
+async def after_prefill(length: int, stages: list[Server]) -> dict[str, float]:
+    began = now()
+    first = (await ask(stages, body(prompt(length), 2))).times[0]
+    prefilled = float((FOLDER / "stamps").read_text())
+    return {"from the end of prefill to the first token": first - prefilled, "TTFT": first - began}
+
+
+async def beside_streams(length: int, stages: list[Server]) -> dict[str, float]:
+    """Where it can, it prefills before the streams start, since that would take their device."""
+    request, others = await for_decode(stages, body(prompt(length), 2)), []
+    others += (Answer() for _ in range(STREAMS))
+    streams = [asyncio.create_task(ask(stages, body(prompt(64), 2000), it)) for it in others]
+    while min(len(it.times) for it in others) < 10 and not any(it.done() for it in streams):
+        await asyncio.sleep(0.01)
+    gaps = {}
+    for name in "the others' longest gap", "and with the prompt cached":
+        began = now()
+        await ask(stages[-1:], request)
+        await asyncio.sleep(0.1)
+        gaps[name] = max(b - a for it in others for a, b in pairwise(it.times) if b > began)
+        request.pop("kv_transfer_params", None)
+    for stream in streams:
+        stream.cancel()
+    return gaps
+
+
+async def itl(count: int, stages: list[Server]) -> dict[str, float]:
+    """Their blocks fill in different steps. It is timed from when all have begun until one ends."""
+    requests = [body(prompt(64 + it), 250 if IS_GPU else 40) for it in range(count)]
+    answers = await asyncio.gather(*(ask(stages, it) for it in requests))
+    start, end = max(it.times[0] for it in answers), min(it.times[-1] for it in answers)
+    gaps = [b - a for it in answers for a, b in pairwise(it.times) if start <= a and b <= end]
+    return {"ITL": mean(gaps or [float("nan")])}
+
+
+async def by_turns(
+    title: str, fleets: Fleets, run: Callable[[list[Server]], Awaitable[dict[str, float]]]
+) -> None:
+    runs = [{name: await run(stages) for name, stages in fleets.items()} for _ in range(RUNS)]
+    for name in fleets:
+        for key in runs[0][name]:
+            ours, nixl = ([1000 * it[of][key] for it in runs] for of in (name, "NIXL"))
+            figures = "; ".join(f"{it:.1f}" for it in ours)
+            say(f"{title}, {name}, {key}: {figures} ({median(ours) / median(nixl):.2f} of NIXL's)")
+
+
+def give_each_stage_half_of_the_cores(server: Server) -> None:
+    """On a CPU, NIXL's connector would also confine itself and the model to one core."""
+    cores = sorted(os.sched_getaffinity(0))
+    for process in server.family():
+        with suppress(psutil.Error, ProcessLookupError):
+            words = [word for it in [process, *process.parents()] for word in it.cmdline()[1:2]]
+            is_prefill = server.name.endswith("prefill") or "prefill" in words
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores[is_prefill::2])
+
+
+async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object]) -> bool:
+    model = await write_model("8b" if IS_GPU else "wide", tokenizer)
+    context = max(lengths) + 2048
+    room = max(context + 2048, 60 * 420 * IS_GPU) * TOKEN_BYTES
+    flags = f"--max-model-len {context} --kv-cache-memory-bytes {room}"
+    fleets = {"Baton's gateway": [Server("speed-up", "up", model, flags)]}
+    for name, kind in {"Baton's connector": "Baton", "NIXL": "Nixl"}.items():
+        names = (f"speed-{kind}-{it}" for it in ("prefill", "decode"))
+        fleets[name] = [Server(it, f"{kind}Connector", model, flags) for it in names]
+    async with running(*(servers := [it for stages in fleets.values() for it in stages])):
+        await quiet
+        for server in [] if IS_GPU else servers:
+            give_each_stage_half_of_the_cores(server)
+        for length in lengths:
+            # NIXL's first transfer has a handshake, and a CPU's first pages are untouched memory.
+            if length == lengths[0] or not IS_GPU:
+                await asyncio.gather(*(after_prefill(length, it) for it in fleets.values()))
+            await by_turns(f"{length} tokens", fleets, partial(after_prefill, length))
+            if length == lengths[0] and IS_GPU:
+                await by_turns("60 streams", fleets, partial(itl, 60))
+            await by_turns(f"{length} tokens", fleets, partial(beside_streams, length))
+    return True
