@@ -110,7 +110,7 @@ impl Engine {
                 }
             }
             Order::Advance(job, tokens) => self.prompts.allow(job, tokens),
-            Order::Lend(_) => {}
+            Order::Lend(_) | Order::CopyCache { .. } => {}
             Order::Hold(jobs) => self.streams.held = jobs.into_iter().collect(),
             Order::Stop(job) => self.stop(now, job, sidecar),
             Order::Resume(job) => {

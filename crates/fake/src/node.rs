@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use baton_model::PAGE_TOKENS;
 use baton_pool::{PageId, Pool};
-use baton_protocol::{BlockHash, Call, CallerId, Reply};
+use baton_protocol::{BlockHash, CacheOffer, Call, CallerId, Reply};
 use baton_runtime::Metrics;
 use baton_transfer::devices::Event;
 use baton_transfer::{self as transfer, Done, HostTier};
 use baton_transport::{Memory, send, verbs};
-use baton_vllm::worker::{self, Cached, Group, Progress, Report, Worker};
+use baton_vllm::worker::{self, Cached, Group, Order, Progress, Report, Worker};
 use baton_vllm::{self as sidecar, Sidecar};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustc_hash::FxHashSet;
@@ -23,6 +23,9 @@ use crate::settings::Settings;
 
 /// The node's sidecar, when it calls itself. No link has that number.
 const ITSELF: CallerId = CallerId(u64::MAX - 1);
+
+/// The node's worker, when it calls the sidecar.
+const WORKER: CallerId = CallerId(u64::MAX - 2);
 
 #[derive(Debug)]
 pub enum Action {
@@ -169,7 +172,7 @@ impl<M: Memory> Node<M> {
         self.actions.pop_front()
     }
 
-    /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
+    /// See [`Worker::drain`].
     pub fn drain(&mut self) {
         self.worker.drain();
         while let Some(worker::Action::Reply(caller, reply)) = self.worker.poll_action() {
@@ -271,6 +274,10 @@ impl<M: Memory> Node<M> {
         loop {
             if let Some(action) = self.worker.poll_action() {
                 match action {
+                    worker::Action::Order(Order::CopyCache { addresses, time_max }) => {
+                        let offer = CacheOffer { addresses, time_max, ..CacheOffer::default() };
+                        self.sidecar.call(now, WORKER, Call::TakeCache(Box::new(offer)))
+                    }
                     worker::Action::Order(order) => {
                         self.engine.order(now, order, &mut self.sidecar)
                     }
@@ -300,6 +307,10 @@ impl<M: Memory> Node<M> {
             sidecar::Action::Progress(id) => self.engine.progressed(id),
             sidecar::Action::Transfer(transfer::Action::Reply(ITSELF, reply)) => {
                 self.sidecar.reply(now, own, reply)
+            }
+            sidecar::Action::Transfer(transfer::Action::Reply(WORKER, reply)) => {
+                let is_copied = matches!(reply, Reply::CacheCopied(true));
+                self.worker.report(now, Report::CacheCopied(is_copied))
             }
             sidecar::Action::Transfer(action) => self.actions.push_back(Action::Transfer(action)),
             sidecar::Action::Dial(peer) => {

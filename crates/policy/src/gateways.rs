@@ -54,6 +54,11 @@ impl Gateways {
         self.tell_all(&Reply::Draining, send);
     }
 
+    /// The one that has been linked for longest.
+    pub fn oldest(&self) -> Option<CallerId> {
+        self.callers.keys().next().copied()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.is_draining
     }

@@ -31,6 +31,12 @@ impl Lru {
         self.links[..RINGS as usize].iter().find_map(|it| it.newer.checked_sub(RINGS)).map(PageId)
     }
 
+    /// Those that are not spare.
+    pub(crate) fn newest_first(&self) -> impl Iterator<Item = PageId> {
+        let older = |place: u32| self.links[place as usize].older.checked_sub(RINGS).map(PageId);
+        std::iter::successors(older(1), move |page| older(page.0 + RINGS))
+    }
+
     pub(crate) fn push(&mut self, page: PageId, is_spare: bool) {
         let ring = u32::from(!is_spare);
         let (place, newest) = (page.0 + RINGS, self.links[ring as usize].older);

@@ -99,6 +99,11 @@ pub(crate) enum Extent {
     All(Option<Promise>),
     /// As many of the first as the source has. It is asked before any page is reserved.
     Unknown,
+    /// It has no names yet. The source is asked for so many of those that it has cached.
+    Listed {
+        pages: u32,
+        is_first: bool,
+    },
     Asked(AttemptId),
 }
 
@@ -162,7 +167,8 @@ impl Fetches {
         (names, empty_slots): (Vec<BlockHash>, usize),
         extent: Extent,
     ) {
-        assert!(!names.is_empty(), "the connector fetched nothing");
+        let is_listed = matches!(extent, Extent::Listed { .. });
+        assert!(is_listed || !names.is_empty(), "the connector fetched nothing");
         if self.trusts_sources || source.parse::<SocketAddr>().is_ok() {
             let (source, began_at, lease_after_sent) = (source.into(), now, LEASE_AFTER_SENT);
             let fetch = Fetch {
@@ -236,16 +242,9 @@ impl Fetches {
                 self.peers.insert(from.into(), Peer::Welcomed { layout: info.layout });
             }
             Reply::Counted { attempt, pages } => {
-                let asked =
-                    self.waiting.iter_mut().find(|it| it.1.extent == Extent::Asked(attempt));
-                let Some((&id, fetch)) = asked else { return };
-                fetch.names.truncate(pages as usize);
-                fetch.extent = Extent::All(None);
-                if pages == 0 {
-                    self.waiting.remove(&id);
-                    self.answers.push_back(Answer::Pages { id, pages: Vec::new() });
-                }
+                self.told(attempt, |it| it.truncate(pages as usize))
             }
+            Reply::Listed { attempt, blocks } => self.told(attempt, |it| *it = blocks),
             // The wait for its pages to be computed is over, and was none of the transfer's time.
             Reply::Accepted { attempt, .. } => {
                 if let Some((_, fetch)) = self.open.get_mut(&attempt)
@@ -352,12 +351,16 @@ impl Fetches {
                 continue;
             }
             let is_due = fetch.retry_at.is_none_or(|at| at <= now) && self.link(now, &fetch.source);
-            if is_due && fetch.extent == Extent::Unknown {
+            if is_due && matches!(fetch.extent, Extent::Unknown | Extent::Listed { .. }) {
                 self.attempts += 1;
                 let (attempt, mut blocks) = (AttemptId(self.attempts), fetch.names.clone());
                 blocks.truncate(pool.available());
-                fetch.extent = Extent::Asked(attempt);
-                let call = Call::CountPages { attempt, blocks };
+                let call = match mem::replace(&mut fetch.extent, Extent::Asked(attempt)) {
+                    Extent::Listed { pages, is_first } => {
+                        Call::ListPages { attempt, pages, is_first }
+                    }
+                    _ => Call::CountPages { attempt, blocks },
+                };
                 self.actions.push_back(Action::Call(fetch.source.clone(), call));
             }
             let is_due = is_due && matches!(fetch.extent, Extent::All(_));
@@ -403,6 +406,18 @@ impl Fetches {
         };
         let sweep_at = (!self.used_at.is_empty()).then_some(self.sweep_at);
         self.waiting.values().map(wake_at).chain(sweep_at).min()
+    }
+
+    /// The source has said which pages it has.
+    fn told(&mut self, attempt: AttemptId, set_names: impl FnOnce(&mut Vec<BlockHash>)) {
+        let asked = self.waiting.iter_mut().find(|it| it.1.extent == Extent::Asked(attempt));
+        let Some((&id, fetch)) = asked else { return };
+        set_names(&mut fetch.names);
+        fetch.extent = Extent::All(None);
+        if fetch.names.is_empty() {
+            self.waiting.remove(&id);
+            self.answers.push_back(Answer::Pages { id, pages: Vec::new() });
+        }
     }
 
     /// Why a waiting fetch will get no ticket, if it will not.

@@ -16,6 +16,7 @@
 
 mod action;
 mod asks;
+mod cache_copy;
 mod claims;
 pub mod engine;
 mod fetches;

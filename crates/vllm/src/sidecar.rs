@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 
 use crate::action::Action;
 use crate::asks::{Ask, Asks};
+use crate::cache_copy::{CacheCopy, Listings};
 use crate::engine::{Answer, Holder, Id, Order};
 use crate::fetches::{ENGINE, Extent, Fetches, Outcome};
 use crate::prefixes::{LOADER, Prefixes, Rest, Wanted};
@@ -69,6 +70,8 @@ pub struct Sidecar<M> {
     asks: Asks,
     fetches: Fetches,
     prefixes: Prefixes,
+    listings: Listings,
+    cache_copy: CacheCopy,
     outbox: Outbox,
     /// How often the connector has said that a slow copy got further.
     copy_reports: u64,
@@ -92,6 +95,8 @@ impl<M: Memory> Sidecar<M> {
             asks: Asks::default(),
             fetches: Fetches::new(layout.clone()),
             prefixes: Prefixes::default(),
+            listings: Listings::default(),
+            cache_copy: CacheCopy::default(),
             outbox: Outbox::default(),
             copy_reports: 0,
             layout,
@@ -200,6 +205,16 @@ impl<M: Memory> Sidecar<M> {
                 let pages = self.source.count(&names, &self.cache, &self.host);
                 self.outbox.reply(caller, Reply::Counted { attempt, pages });
             }
+            Call::ListPages { attempt, pages, is_first } => {
+                let blocks =
+                    self.listings.next(caller, (pages, is_first), (&self.cache, &self.host));
+                self.outbox.reply(caller, Reply::Listed { attempt, blocks });
+            }
+            Call::TakeCache(offer) => {
+                let Self { cache, host, fetches, outbox, .. } = self;
+                let order = (caller, offer.addresses, offer.time_max);
+                self.cache_copy.begin(now, order, (&cache.pool, host), fetches, outbox);
+            }
             Call::Abort(attempt) => self.cancel(|owner| owner == Owner { caller, attempt }),
             Call::Discard(names) => names.into_iter().for_each(|name| self.cache.discard(name)),
             _ => {}
@@ -209,10 +224,14 @@ impl<M: Memory> Sidecar<M> {
 
     pub fn hang_up(&mut self, caller: CallerId) {
         self.cancel(|owner| owner.caller == caller);
+        self.listings.hang_up(caller);
     }
 
     /// From a sidecar that this one has dialled.
-    pub fn reply(&mut self, now: Duration, from: &str, reply: Reply) {
+    pub fn reply(&mut self, now: Duration, from: &str, mut reply: Reply) {
+        if let Reply::Listed { blocks, .. } = &mut reply {
+            self.cache_copy.listed(blocks, (&self.cache, &self.host));
+        }
         self.fetches.reply(now, from, reply, &mut self.incoming);
         self.settle(now);
     }
@@ -345,6 +364,7 @@ impl<M: Memory> Sidecar<M> {
         self.prefixes.metrics(metrics);
         self.outbox.counters.metrics(metrics);
         metrics.counter("pages_staged", "Pages copied out of the engine and sealed", self.source.pages_staged);
+        metrics.counter("pages_taken_over", "Pages copied from the caches of draining workers", self.cache_copy.pages_copied);
         metrics.counter("pages_sent_early", "Pages that began to leave before their prompt was computed", self.asks.pages_sent_early);
         metrics.counters("fetches", "outcome", "Prompts asked of another sidecar", Outcome::NAMES.into_iter().zip(self.fetches.outcomes));
     }
@@ -400,7 +420,10 @@ impl<M: Memory> Sidecar<M> {
         self.prefixes.advance(now, &mut self.fetches);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         while let Some(answer) = self.prefixes.poll_answer(&mut self.fetches) {
-            self.fetches.actions.push_back(Action::Answer(answer));
+            match self.cache_copy.take(now, answer, (&mut cache.pool, &mut self.fetches), outbox) {
+                Some(answer) => self.fetches.actions.push_back(Action::Answer(answer)),
+                None => self.fetches.advance(now, incoming, &mut cache.pool, outbox),
+            }
         }
         outbox.counters.count_free_pages(now, cache.pool.counts().free);
     }

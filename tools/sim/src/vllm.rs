@@ -141,6 +141,7 @@ impl Vllm {
             Order::Start(job, request) => self.start(job, &request, chance()),
             Order::Lend(_)
             | Order::Hold(_)
+            | Order::CopyCache { .. }
             | Order::Resume(_)
             | Order::Name { .. }
             | Order::Schedule { .. } => {}

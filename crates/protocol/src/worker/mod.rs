@@ -1,6 +1,7 @@
 //! What a gateway and a worker say to each other. Any worker may be asked for either stage.
 
 mod calls;
+mod directory;
 mod info;
 mod load;
 mod orders;
@@ -9,13 +10,14 @@ mod replies;
 use std::time::Duration;
 
 pub use self::calls::Call;
+pub use self::directory::{CacheOffer, DIRECTORY_FROM_TOKENS, Entry, Location};
 pub use self::info::{Capabilities, WorkerInfo};
 pub use self::load::{BatchLoad, Load};
 pub use self::orders::{
     Destination, Detach, FirstTokenLimit, Migrate, Prefill, Priority, Promise, Reserve, Sequence,
     Standing, Urgency,
 };
-pub use self::replies::{Failure, Location, ParkedLog, Refusal, Reply, Run, Step, Suspect};
+pub use self::replies::{Failure, ParkedLog, Refusal, Reply, Run, Step, Suspect};
 
 /// How long a worker keeps a stream that has lost its gateway. A later resume costs a prefill.
 pub const RESUME_WINDOW: Duration = Duration::from_secs(30);

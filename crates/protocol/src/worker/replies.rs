@@ -6,6 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
+use super::directory::{CacheOffer, Entry, Location};
 use super::info::WorkerInfo;
 use super::load::Load;
 use super::orders::Destination;
@@ -201,6 +202,25 @@ pub enum Reply {
         #[n(2)]
         location: Option<Location>,
     },
+    /// It no longer keeps these. The gateway records each where it belongs now.
+    #[n(53)]
+    Entries(#[n(0)] Vec<Entry>),
+
+    /// It is about to drain, and has conversations. [`crate::Call::HandedOver`] answers it.
+    #[n(54)]
+    OfferCache(#[n(0)] Box<CacheOffer>),
+    /// To a [`crate::Call::TakeCache`]. It is true even if the time or the room ran out.
+    #[n(55)]
+    CacheCopied(#[n(0)] bool),
+    /// To a [`crate::Call::ListPages`]. With none, the list has ended.
+    #[n(56)]
+    Listed {
+        #[n(0)]
+        attempt: AttemptId,
+        #[serde(with = "packed")]
+        #[cbor(n(1), with = "packed")]
+        blocks: Vec<BlockHash>,
+    },
 }
 
 /// One decode step's tokens for one gateway.
@@ -295,16 +315,6 @@ pub struct ParkedLog {
     pub finish: Option<Finish>,
     #[n(3)]
     pub logprobs: Option<Box<Logprobs>>,
-}
-
-/// Where a prompt's pages were left. They may have been evicted since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
-pub struct Location {
-    /// The same worker twice, if only one keeps them.
-    #[n(0)]
-    pub holders: [NodeId; 2],
-    #[n(1)]
-    pub tokens: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]

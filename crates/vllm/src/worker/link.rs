@@ -39,6 +39,12 @@ pub enum Order {
     /// Stages a running stream's pages. It goes on, and one [`Event::HandedOff`] follows. An engine that
     /// cuts anywhere is told exactly what to stage, and is asked for stopped streams too.
     HandOff(Job, Option<Sequence>),
+    /// Has each rank's sidecar copy the cache of the one at its place in `addresses`, for about that long
+    /// at most. [`Report::CacheCopied`] follows.
+    CopyCache {
+        addresses: Arc<str>,
+        time_max: Duration,
+    },
     /// Says how soon the pages of an [`Event::Staging`] should have left. With no time, they go last.
     Schedule {
         promise: Promise,
@@ -55,6 +61,8 @@ pub enum Report {
     /// So many blocks are free, or only cached. It comes before the report of a step that has changed
     /// that. Without it, the worker counts what its jobs hold.
     Available(usize),
+    /// As in [`baton_protocol::Reply::CacheCopied`].
+    CacheCopied(bool),
 }
 
 /// Changes to one of an engine's caches. Each is an array of slots, and a slot holds one block.

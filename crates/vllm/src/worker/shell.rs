@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description};
 use super::wire::{self, Socket};
-use super::{Action, Engine, Event, Order, Progress, Stages, Worker};
+use super::{Action, Engine, Event, Order, Progress, Report, Stages, Worker};
 use crate::LinkLoad;
 
 /// How often vLLM and its sidecar are looked at, and how long a living one may take to answer.
@@ -35,6 +35,7 @@ pub struct WorkerShell {
     worker: Worker,
     callers: Callers,
     vllm: Server,
+    secret: Secret,
     /// Orders that have yet to be written. Admission bounds them.
     orders: Vec<u8>,
     has_orders: Arc<Notify>,
@@ -50,7 +51,7 @@ pub struct WorkerShell {
 pub fn start(
     stages: Stages,
     served: ServedModel,
-    vllm: Server,
+    (vllm, secret): (Server, Secret),
     itl_objective: Option<ItlObjective>,
     allow_faults: bool,
 ) -> io::Result<Driver<WorkerShell>> {
@@ -59,6 +60,7 @@ pub fn start(
         worker,
         callers: Callers::default(),
         vllm,
+        secret,
         orders: Vec::new(),
         has_orders: Arc::default(),
         allow_faults,
@@ -72,11 +74,11 @@ pub fn start(
 /// Serves while vLLM is there, and waits for it while it is not. Returns if it was never set up for Baton.
 pub async fn attend(
     driver: Driver<WorkerShell>,
-    secret: Secret,
     data_parallel_rank: Option<u16>,
     mut nic_started: impl FnMut(u32),
 ) -> io::Error {
     let (vllm, stages) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.stages));
+    let secret = driver.inspect(|shell| shell.secret.clone());
     let query = data_parallel_rank.map(|it| format!("?rank={it}")).unwrap_or_default();
     let mut has_served = false;
     loop {
@@ -281,8 +283,9 @@ async fn unreached_nic(sidecars: &[Server]) -> Option<Arc<str>> {
 }
 
 impl WorkerShell {
-    /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
-    pub fn drain(&mut self) {
+    /// See [`Worker::drain`].
+    pub fn drain(&mut self, timeout: Duration) {
+        self.worker.set_drain_timeout(timeout);
         self.worker.drain();
     }
 
@@ -324,10 +327,18 @@ impl Shell for WorkerShell {
         self.worker.tick(now);
     }
 
-    fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
+    fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
         while let Some(action) = self.worker.poll_action() {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Action::Order(Order::CopyCache { addresses, time_max }) => {
+                    let (own, driver) = (self.worker.tier.addresses.clone(), driver.clone());
+                    let copy = client::copy_cache(own, addresses, time_max, self.secret.clone());
+                    tokio::spawn(async move {
+                        let report = Report::CacheCopied(copy.await);
+                        driver.with(|shell, now| shell.worker.report(now, report));
+                    });
+                }
                 Action::Order(order) => self.order(now, &order),
             }
         }
@@ -405,7 +416,8 @@ mod tests {
     const PREFILL: Stages = Stages { role: baton_protocol::Role::Prefill, is_elastic: false };
 
     fn with_an_engine(vllm: Server) -> Driver<WorkerShell> {
-        let driver = start(PREFILL, ServedModel::default(), vllm, None, false).unwrap();
+        let driver =
+            start(PREFILL, ServedModel::default(), (vllm, Secret::new("")), None, false).unwrap();
         let engine = Engine {
             identity: Default::default(),
             layout: Arc::default(),
@@ -464,10 +476,15 @@ mod tests {
         let vllm = json!({"identity": "", "pid": 1, "agents": [sidecar.address()], "pool_tokens": 1,
             "block_tokens": 1, "context_tokens": 1, "streams_max": 1, "grammar_backend": "",
             "link_port": links.local_addr().unwrap().port()});
-        let driver =
-            start(PREFILL, ServedModel::default(), server_that_says(vllm).await, None, false)
-                .unwrap();
-        tokio::spawn(attend(driver.clone(), Secret::new(""), None, drop));
+        let driver = start(
+            PREFILL,
+            ServedModel::default(),
+            (server_that_says(vllm).await, Secret::new("")),
+            None,
+            false,
+        )
+        .unwrap();
+        tokio::spawn(attend(driver.clone(), None, drop));
         let (mut link, _) = links.accept().await.unwrap();
         link.write_all(&[1; 33]).await.unwrap();
         let staged = r#"{"Step": [[0, {"Staged": {"cached_tokens": 0, "handle": ""}}]]}"#;

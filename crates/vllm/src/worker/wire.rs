@@ -68,6 +68,7 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
         }
         // They are only for an engine that keeps stopped streams.
         Order::Resume(_) | Order::Name { .. } => return Ok(()),
+        Order::CopyCache { .. } => unreachable!("the shell calls the sidecars"),
         Order::Stop(Job(job)) => json!({"job": job, "stop": true}).to_string(),
         Order::HandOff(Job(job), _) => json!({"job": job, "hand_off": true}).to_string(),
         Order::Schedule { promise, due_in } => {

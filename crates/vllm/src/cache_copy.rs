@@ -1,0 +1,149 @@
+//! Copies a draining sidecar's cache into another's, the most recently used pages first.
+//!
+//! The successor asks for a batch of names, and fetches those that it lacks as it would any others: under
+//! its own ticket, and with their seals checked. A page that is evicted meanwhile costs only its batch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_pool::Pool;
+use baton_protocol::{BlockHash, CallerId, Reply};
+use baton_transfer::{Cache, HostTier, Outbox};
+use baton_transport::Memory;
+use rustc_hash::FxHashSet;
+
+use crate::engine::{Answer, Id};
+use crate::fetches::{Extent, Fetches};
+
+/// No engine counts that far.
+const BATCH: Id = Id(u64::MAX);
+
+/// Requests cannot have a batch's pages, so it takes at most this part of those that are available.
+const POOL_DIVISOR: usize = 8;
+const BATCH_PAGES_MAX: usize = 2048;
+
+const FAILURES_IN_A_ROW_MAX: u8 = 3;
+
+/// The source's side.
+#[derive(Default)]
+pub(crate) struct Listings {
+    /// The names that each caller has yet to be told, with the next last.
+    unlisted: BTreeMap<CallerId, Vec<BlockHash>>,
+}
+
+/// The successor's side.
+#[derive(Default)]
+pub(crate) struct CacheCopy {
+    running: Option<Running>,
+    pub(crate) pages_copied: u64,
+}
+
+struct Running {
+    caller: CallerId,
+    source: Arc<str>,
+    until: Duration,
+    /// How many more names it wants to be told.
+    pages_left: usize,
+    is_first_batch: bool,
+    failures: u8,
+}
+
+impl Listings {
+    pub(crate) fn next(
+        &mut self,
+        caller: CallerId,
+        (pages, is_first): (u32, bool),
+        (cache, host): (&Cache<impl Memory>, &HostTier),
+    ) -> Vec<BlockHash> {
+        let unlisted = self.unlisted.entry(caller).or_default();
+        if is_first {
+            let mut seen = FxHashSet::default();
+            *unlisted = cache.kept().chain(host.kept()).filter(|&it| seen.insert(it)).collect();
+            unlisted.reverse();
+        }
+        let names = std::iter::from_fn(|| unlisted.pop());
+        names.filter(|&it| has(it, cache, host)).take(pages as usize).collect()
+    }
+
+    pub(crate) fn hang_up(&mut self, caller: CallerId) {
+        self.unlisted.remove(&caller);
+    }
+}
+
+impl CacheCopy {
+    /// It takes the place of at most half of this cache, or of all that is free.
+    pub(crate) fn begin(
+        &mut self,
+        now: Duration,
+        (caller, source, time_max): (CallerId, Arc<str>, Duration),
+        (pool, host): (&Pool, &HostTier),
+        fetches: &mut Fetches,
+        outbox: &mut Outbox,
+    ) {
+        if self.running.is_some() {
+            return outbox.reply(caller, Reply::CacheCopied(false));
+        }
+        let free = pool.counts().free.max(host.counts().free);
+        let pages_left = free.max(pool.size().max(host.size()) / 2);
+        let until = now.saturating_add(time_max);
+        let running =
+            Running { caller, source, until, pages_left, is_first_batch: true, failures: 0 };
+        self.running.insert(running).fetch_batch(now, pool, fetches);
+    }
+
+    /// Leaves only those of the source's next names that are not here.
+    pub(crate) fn listed(
+        &mut self,
+        names: &mut Vec<BlockHash>,
+        (cache, host): (&Cache<impl Memory>, &HostTier),
+    ) {
+        let Some(Running { pages_left, is_first_batch, .. }) = &mut self.running else { return };
+        *pages_left = if names.is_empty() { 0 } else { pages_left.saturating_sub(names.len()) };
+        *is_first_batch = false;
+        names.retain(|&it| !has(it, cache, host));
+    }
+
+    /// Takes the answer if it is to a batch, and then goes on with the next.
+    pub(crate) fn take(
+        &mut self,
+        now: Duration,
+        answer: Answer,
+        (pool, fetches): (&mut Pool, &mut Fetches),
+        outbox: &mut Outbox,
+    ) -> Option<Answer> {
+        let Some(running) = &mut self.running else { return Some(answer) };
+        match answer {
+            Answer::Pages { id: BATCH, .. } => running.failures = 0,
+            Answer::Failed { id: BATCH, error, .. } => {
+                tracing::warn!("a part of a draining worker's cache is lost: {error}");
+                running.failures += 1;
+            }
+            other => return Some(other),
+        }
+        let pins = fetches.release(BATCH);
+        self.pages_copied += pins.pages().len() as u64;
+        pool.release(pins);
+        let has_failed = running.failures == FAILURES_IN_A_ROW_MAX;
+        if has_failed || running.pages_left == 0 || now >= running.until {
+            outbox.reply(running.caller, Reply::CacheCopied(!has_failed));
+            self.running = None;
+        } else {
+            running.fetch_batch(now, pool, fetches);
+        }
+        None
+    }
+}
+
+impl Running {
+    fn fetch_batch(&self, now: Duration, pool: &Pool, fetches: &mut Fetches) {
+        let pages =
+            (pool.available() / POOL_DIVISOR).min(self.pages_left).clamp(1, BATCH_PAGES_MAX);
+        let extent = Extent::Listed { pages: pages as u32, is_first: self.is_first_batch };
+        fetches.begin(now, BATCH, &self.source, (Vec::new(), 0), extent);
+    }
+}
+
+fn has(name: BlockHash, cache: &Cache<impl Memory>, host: &HostTier) -> bool {
+    cache.find(name).is_some() || host.has(name)
+}
