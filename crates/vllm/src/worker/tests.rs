@@ -14,6 +14,7 @@ mod classes;
 mod elastic;
 mod hangs;
 mod links;
+mod passes;
 mod pulls;
 mod shares;
 mod tier;

@@ -6,7 +6,13 @@ use super::*;
 
 fn with_a_tier(role: Role, tokens: u64) -> Worker {
     let mut worker = Worker::new(Stages::fixed(role), Some(ItlObjective(ms(125))));
-    let tier = Tier { addresses: "a,b".into(), tokens, staging_tokens: tokens, ..Tier::default() };
+    let tier = Tier {
+        addresses: "a,b".into(),
+        nic: "nic".into(),
+        tokens,
+        staging_tokens: tokens,
+        ..Tier::default()
+    };
     worker.engine_found(Engine { tier, block_tokens: 32, ..engine(256) });
     worker
 }
@@ -69,4 +75,34 @@ fn a_prefill_with_a_tier_counts_on_and_asks_for_what_the_decode_holds() {
         assert_eq!(cached, Some(if has_tier { 2080 } else { 0 }));
         assert_eq!(asked.map(|it| it.addresses), has_tier.then(|| "a,b".into()));
     }
+}
+
+/// Computing a block of 32 tokens takes 32 ms.
+#[test]
+fn a_prefix_is_not_fetched_over_a_way_that_is_slower_than_computing_it() {
+    for (link_ms, way_ms, is_fetched) in [(30, None, true), (34, None, false), (1, Some(34), false)]
+    {
+        let destination = grant(&mut decode_after_a_turn(20_000), 2, 0, 2200);
+        let Call::Prefill(usual) = prompt(2, 0, 30_000) else { unreachable!() };
+        let ((tokens, blocks), may_fetch_from) = (conversation(0, 2200), Some(NodeId(1)));
+        let mut prefill = with_a_tier(Role::Prefill, 20_000);
+        let slow_paths = way_ms.into_iter().map(|it| ("nic".into(), (ms(it), 0))).collect();
+        let link = LinkLoad { page_time: ms(link_ms), slow_paths, ..LinkLoad::default() };
+        prefill.handle_link_load(NOW, link);
+        let order = Prefill { tokens, blocks, destination, may_fetch_from, ..usual };
+        prefill.call(NOW, GATEWAY, Call::Prefill(order));
+        let asks = actions(&mut prefill).into_iter().find_map(|action| match action {
+            Action::Order(Order::Start(_, Request::Prefill { holder, .. })) => {
+                Some(holder.is_some())
+            }
+            _ => None,
+        });
+        assert_eq!(asks, Some(is_fetched));
+    }
+}
+
+#[test]
+fn gateways_are_told_its_size() {
+    let info = with_a_tier(Role::Decode, 20_000).info.unwrap();
+    assert_eq!(info.host_tokens, Some(20_000));
 }
