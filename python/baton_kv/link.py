@@ -10,6 +10,7 @@ import secrets
 import socket
 import struct
 from array import array
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -32,6 +33,8 @@ from .sidecar import log
 
 HEAD = struct.Struct("<II")
 PROOF_SECONDS = 10
+# So many ended jobs are remembered, until their worker has said which of their pages are spare.
+ENDED_MAX = 32
 # In the engine's queue of input, this marks a function that its thread is to call.
 CALL = object()
 
@@ -42,6 +45,7 @@ class Link:
 
     frames: SimpleQueue[bytes | None] = field(default_factory=SimpleQueue)
     requests: dict[int, Request] = field(default_factory=dict)
+    ended: deque[tuple[int, Request]] = field(default_factory=partial(deque, maxlen=ENDED_MAX))
     events: list[tuple[int, Event]] = field(default_factory=list)
     words: list[int] = field(default_factory=list)
 
@@ -65,9 +69,10 @@ class Links:
         chunks: Chunks,
         promises: Promises,
         hand_off: Callable[[Request], dict[str, Any] | None],
+        set_spare: Callable[[Request, int], None],
     ) -> None:
         self._core, self._chunks, self._promises, self._cut = core, chunks, promises, hand_off
-        self._cached = cached
+        self._cached, self._set_spare = cached, set_spare
         self._inputs: Inputs | None = None
         self._ports: dict[str, int] = {}
         self._links: set[Link] = set()
@@ -162,6 +167,8 @@ class Links:
                 self._call_with_request(link, job, self._hand_off)
             case {"promise": number, "due_in_ms": due_in_ms}:
                 self._call(self._promises.schedule, number, due_in_ms)
+            case {"job": job, "spare_from": start}:
+                self._call(self._spare, link, job, start)
             case {"job": job, "stop": True}:
                 self._call_with_request(link, job, self._stop)
             case _:
@@ -189,6 +196,10 @@ class Links:
         cut = handle and {"tokens": handle["baton_cut"], "handle": json.dumps(handle)}
         self.tell(request, {"HandedOff": cut})
 
+    def _spare(self, link: Link, job: int, start: int) -> None:
+        if request := dict(link.ended).get(job):
+            self._set_spare(request, start)
+
     def _stop(self, request: Request) -> None:
         self._forget(request.request_id)
         finish = self._core.scheduler.finish_requests
@@ -196,6 +207,7 @@ class Links:
 
     def _forget(self, id: str) -> None:
         link, job = self._jobs.pop(id)
+        link.ended.append((job, link.requests[job]))
         self._chunks.remove(link.requests.pop(job))
 
     def _close(self, link: Link) -> None:

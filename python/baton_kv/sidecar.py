@@ -159,6 +159,10 @@ class Sidecar:
         """Says that a slow copy has got further, so that Baton's worker waits for it."""
         self._send(op="copying")
 
+    def spare(self, names: list[str]) -> None:
+        """Those pages are evicted first."""
+        self._send(op="spare", names=[it.partition(" ")[0] for it in names])
+
     def empty(self) -> None:
         self._send(op="empty")
 

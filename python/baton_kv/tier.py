@@ -25,6 +25,8 @@ class TierOrders:
     loads: list[PrefixLoad] = field(default_factory=list)
     # The searches whose pages are not wanted.
     drops: list[int] = field(default_factory=list)
+    # The names of pages that another machine keeps.
+    spares: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -102,8 +104,12 @@ class Tier:
             self._drop_searches(prompt)
         self._prompts, self._orders.empties_pool = {}, True
 
-    def is_emptying(self) -> bool:
-        return self._orders.empties_pool
+    def set_spare(self, names: Names, start: int, end: int) -> None:
+        self._orders.spares += map(names.of, self._groups.trunk(start, end))
+
+    def has_orders(self) -> bool:
+        """Whether any is for no request, and so needs a step of its own."""
+        return self._orders.empties_pool or bool(self._orders.spares)
 
     def take_orders(self) -> TierOrders:
         orders, self._orders = self._orders, TierOrders()

@@ -106,6 +106,25 @@ def test_each_cache_is_reported_as_it_fills_and_evicts(prefill: Attached) -> Non
     assert not prefill.labels(False) and not prefill.labels(True)
 
 
+def test_the_pool_evicts_a_prompt_that_another_machine_keeps_before_an_older_one() -> None:
+    with engines(1, [Layer("full")], blocks=BLOCKS) as [engine]:
+        prefill = Attached(engine)
+
+        def compute() -> Request:
+            prefill.advance(request := prefill.start(text(20 * BLOCK + 5)), 1000)
+            engine.finish(request)
+            return request
+
+        def is_pooled(request: Request, blocks: int) -> bool:
+            return label(request, blocks * BLOCK, 0) in prefill.labels(True)
+
+        older, spare, _ = compute(), compute(), compute()
+        engine.connector.set_spare(spare, 5 * BLOCK)
+        while is_pooled(spare, 6):
+            compute()
+        assert is_pooled(older, 1) and is_pooled(spare, 5) and not is_pooled(spare, 20)
+
+
 def test_a_secret_gives_the_proofs_of_a_node(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -78,6 +78,11 @@ pub enum Order {
     Release { id: Id },
     /// The connector is slow with a copy, and has got further.
     Copying,
+    /// Another machine keeps these pages, so they are evicted first, until they are staged again.
+    Spare {
+        #[serde(deserialize_with = "from_hex")]
+        names: Vec<BlockHash>,
+    },
     /// Forgets every cached page.
     Empty,
 }

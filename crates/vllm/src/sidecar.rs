@@ -170,6 +170,10 @@ impl<M: Memory> Sidecar<M> {
                 self.copy_reports += 1;
                 self.asks.wait_for_copy(now, &self.source, &mut self.outbox);
             }
+            Order::Spare { names } => {
+                let pages = Vec::from_iter(names.iter().filter_map(|&it| self.cache.find(it)));
+                self.cache.set_spare(&pages, true);
+            }
             Order::Empty => self.cache.discard_all(),
             Order::Release { id } => {
                 let pins = self.fetches.release(id);

@@ -55,6 +55,7 @@ impl Source {
             missing.extend(pins.pages().is_empty().then_some(place));
             stage.found.append(pins);
         }
+        cache.set_spare(stage.found.pages(), false);
         let mut pages = vec![None; names.len()];
         for place in missing {
             let Some(page) = cache.pool.grow(&mut stage.blank) else {

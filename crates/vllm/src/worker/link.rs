@@ -30,6 +30,7 @@ pub enum Order {
     /// Has a stopped stream go on, if its blocks are all still cached. [`Event::Resumed`] or [`Event::Failed`] follows.
     Resume(Job),
     /// Caches an ended stream's blocks under these names. Those from `spare_from` on are evicted first.
+    /// An engine that prepares no prompts also hears so of a spare prompt, once its pages have left.
     Name {
         job: Job,
         first_block: u32,

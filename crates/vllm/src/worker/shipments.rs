@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_policy::prefill::{Applicant, Backlog, Shipment, Waiting};
 use baton_protocol::{self as protocol, BLOCK_TOKENS, Load, Owner, Promise, Refusal};
 
-use super::{Action, Order, Outbox, Tier};
+use super::{Action, Job, Order, Outbox, Tier};
 use crate::LinkLoad;
 
 #[derive(Default)]
@@ -25,6 +25,9 @@ struct Prompt {
     /// From when its engine has begun it.
     promise: Option<Promise>,
     is_staged: bool,
+    was_asked_for: bool,
+    /// Its job, and the first block that is spare once its pages have left.
+    spare: Option<(Job, u32)>,
 }
 
 impl Shipments {
@@ -69,8 +72,8 @@ impl Shipments {
         }
     }
 
-    pub(super) fn staged(&mut self, owner: Owner) {
-        self.prompts.entry(owner).and_modify(|it| it.is_staged = true);
+    pub(super) fn staged(&mut self, owner: Owner, spare: Option<(Job, u32)>) {
+        self.prompts.entry(owner).and_modify(|it| (it.is_staged, it.spare) = (true, spare));
     }
 
     pub(super) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
@@ -80,14 +83,25 @@ impl Shipments {
 
     /// A prompt that is staged and not being sent has left, or is not wanted.
     pub(super) fn follow(&mut self, now: Duration, link: LinkLoad, outbox: &mut Outbox) {
-        for (&owner, prompt) in &self.prompts {
+        for (&owner, prompt) in &mut self.prompts {
+            prompt.was_asked_for |= prompt.pages_left(&link).is_some();
             if let Some(pages) = prompt.pages_left(&link).or(prompt.is_staged.then_some(0)) {
                 self.backlog.update(owner, owner, pages);
             }
         }
         let has_progressed = |it: &Prompt| it.pages_left(&link) != it.pages_left(&self.link);
         self.backlog.rotate_deferred(now, |owner| has_progressed(&self.prompts[&owner]));
-        self.prompts.retain(|&owner, _| self.backlog.contains(owner));
+        for (_, left) in self.prompts.extract_if(.., |&owner, _| !self.backlog.contains(owner)) {
+            // Pages that may yet be asked for must not be the first to be evicted.
+            let Some((job, first)) = left.spare.filter(|_| left.was_asked_for) else { continue };
+            let (blocks, spare_from) = (Vec::new(), Some(first));
+            outbox.actions.push_back(Action::Order(Order::Name {
+                job,
+                first_block: 0,
+                blocks,
+                spare_from,
+            }));
+        }
         self.link = link;
         self.pass_deadlines_on(now, outbox);
     }

@@ -12,7 +12,7 @@
 
 use std::io;
 
-use baton_protocol::{Finish, TokenId};
+use baton_protocol::{BLOCK_TOKENS, Finish, TokenId};
 use baton_runtime::Secret;
 use serde::Serialize;
 use serde_json::json;
@@ -65,6 +65,9 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
         Order::Lend(tokens) => json!({"lend": tokens}).to_string(),
         Order::Hold(ref jobs) => {
             json!({"hold": Vec::from_iter(jobs.iter().map(|it| it.0))}).to_string()
+        }
+        Order::Name { job: Job(job), spare_from: Some(block), .. } => {
+            json!({"job": job, "spare_from": block as usize * BLOCK_TOKENS}).to_string()
         }
         // They are only for an engine that keeps stopped streams.
         Order::Resume(_) | Order::Name { .. } => return Ok(()),

@@ -33,6 +33,10 @@ pub(super) struct Prefix {
 }
 
 impl Prefix {
+    pub(super) fn own_tokens(&self) -> usize {
+        self.tokens - self.tokens_fetched()
+    }
+
     pub(super) fn tokens_fetched(&self) -> usize {
         self.holder.as_ref().map_or(0, |it| (it.tokens - it.own_tokens) as usize)
     }

@@ -21,7 +21,9 @@ pub(in crate::worker) struct Prompt {
     pub(in crate::worker) is_suspect: bool,
     /// It is of a stream that has lost its worker.
     pub(in crate::worker) is_urgent: bool,
+    /// Another worker keeps it. This one had its first `own_blocks` already, and keeps only those.
     pub(super) is_spare: bool,
+    pub(super) own_blocks: u32,
     /// Its place in the queue, as it was admitted.
     pub(super) admitted: Waiting,
     /// If it has any, nothing that is cached counts.

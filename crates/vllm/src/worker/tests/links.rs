@@ -69,3 +69,22 @@ fn a_prompt_that_has_begun_can_be_pulled_and_its_pages_have_its_deadline() {
     };
     assert_eq!(due_in, Some(ms(900)));
 }
+
+#[test]
+fn a_prompt_that_another_worker_keeps_is_spare_only_once_its_pages_have_left() {
+    for (asked, is_spare) in [(&[(1, 4)][..], true), (&[], false)] {
+        let (mut worker, Call::Prefill(usual)) = (worker(Role::Prefill), prompt(1, 1, 900)) else {
+            unreachable!()
+        };
+        worker.call(NOW, GATEWAY, Call::Prefill(Prefill { is_spare: Some(true), ..usual }));
+        stage(&mut worker, 1);
+        let mut is_told = |pages_left| {
+            behind_a_link(20, pages_left, &mut worker);
+            let orders = actions(&mut worker);
+            orders
+                .iter()
+                .any(|it| matches!(it, Action::Order(Order::Name { spare_from: Some(0), .. })))
+        };
+        assert_eq!([is_told(asked), is_told(&[])], [false, is_spare]);
+    }
+}
