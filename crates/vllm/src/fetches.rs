@@ -90,6 +90,7 @@ struct Fetch {
     /// Set when a transfer has broken.
     retry_at: Option<Duration>,
     lease_after_sent: Duration,
+    has_progressed: bool,
 }
 
 /// How many of a fetch's names are to be fetched.
@@ -178,6 +179,7 @@ impl Fetches {
                 extent,
                 began_at,
                 retry_at: None,
+                has_progressed: false,
                 lease_after_sent,
             };
             self.waiting.insert(id, fetch);
@@ -195,6 +197,11 @@ impl Fetches {
             self.outcomes[Outcome::Cancelled as usize] += 1;
         }
         self.held.remove(&id).unwrap_or_default()
+    }
+
+    /// Whether pages of that fetch have arrived since the last call.
+    pub(crate) fn take_progress(&mut self, id: Id) -> bool {
+        self.open.values_mut().any(|it| it.0 == id && mem::take(&mut it.1.has_progressed))
     }
 
     /// Fails a fetch, unless it has ended.
@@ -224,7 +231,8 @@ impl Fetches {
 
     /// More of an attempt's pages have arrived, or have been checked.
     pub(crate) fn progressed(&mut self, attempt: AttemptId) {
-        let Some((id, fetch)) = self.open.get(&attempt) else { return };
+        let Some((id, fetch)) = self.open.get_mut(&attempt) else { return };
+        fetch.has_progressed = true;
         self.actions.push_back(Action::Progress(*id));
         let is_slow = fetch.began_at + SLOW_AFTER < self.advanced_at;
         self.slow_reports += u64::from(is_slow && fetch.extent == Extent::All(None));

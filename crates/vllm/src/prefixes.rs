@@ -23,6 +23,9 @@ use crate::fetches::{Extent, Fetches};
 /// Whom a prefix's load from host memory belongs to. No link has that number.
 pub(crate) const LOADER: CallerId = CallerId(u64::MAX);
 
+/// A holder whose pages keep coming is waited for up to this many times. Other fetches may share its link.
+const WAITS_MAX: u32 = 4;
+
 /// A sequence whose pages an engine wants.
 pub struct Wanted {
     pub names: Vec<BlockHash>,
@@ -75,6 +78,7 @@ enum State {
     },
     Fetching {
         until: Option<Duration>,
+        waits: u32,
     },
     /// Its fetch has ended, and its load has not.
     Loading(Answer),
@@ -198,9 +202,14 @@ impl Prefixes {
                         }
                         _ => fetches.answers.push_back(Answer::Pages { id, pages: Vec::new() }),
                     }
-                    *state = State::Fetching { until };
+                    *state = State::Fetching { until, waits: 1 };
                 }
-                State::Fetching { until: Some(until) } if *until <= now => fetches.give_up(id),
+                State::Fetching { until: Some(until), waits } if *until <= now => match rest {
+                    Rest::Hinted(_, wait) if *waits < WAITS_MAX && fetches.take_progress(id) => {
+                        (*until, *waits) = (now + *wait, *waits + 1)
+                    }
+                    _ => fetches.give_up(id),
+                },
                 State::Loading(_) if !matches!(load, Load::UnderWay { .. }) => {
                     if let State::Loading(answer) = mem::replace(state, State::Held) {
                         fetches.answers.push_back(answer);
@@ -218,7 +227,7 @@ impl Prefixes {
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {
         let deadline = |prefix: &Prefix| match prefix.state {
-            State::Fetching { until } => until,
+            State::Fetching { until, .. } => until,
             _ => None,
         };
         self.prefixes.values().filter_map(deadline).min()

@@ -138,13 +138,13 @@ fn the_last_worker_goes_on_with_streams_that_its_pool_holds_only_once() {
     }
 }
 
-/// Its pool is so small that it refuses prompts after it has granted their tickets.
+/// Its pool is so small that it refuses prompts after it has admitted their streams.
 #[test]
 fn the_last_worker_fences_the_pages_that_it_sends_itself() {
     for fence in [FenceKind::Revoke, FenceKind::Drain] {
         let mut scenario = elastic(1, 1, 16);
         scenario.setup.fence = fence;
-        for round in 0..60 {
+        for round in 0..120 {
             let at_ms = 2000 + 100 * round;
             scenario = scenario.asking(at_ms..at_ms + 3, Some(round % 12));
         }
