@@ -137,19 +137,20 @@ impl Streams {
         stepping.for_each(|it| it.sequence.prefetch_pages(cache));
 
         events.reserve(self.running.len());
-        let mut place = 0;
+        let (mut place, mut tokens) = (0, Vec::with_capacity(steps));
         while let Some(stream) = self.running.get_mut(place) {
             place += 1;
             if !stream.is_in_step {
                 continue;
             }
-            let (job, mut tokens) = (stream.job, Vec::with_capacity(steps));
+            let job = stream.job;
+            tokens.clear();
             let ending = stream.run(steps, self.draws.as_deref_mut(), cache, &mut tokens);
             self.tokens_made += tokens.len() as u64;
-            if !tokens.is_empty() {
-                events.push((job, Event::Tokens(tokens, *ending.as_ref().unwrap_or(&None))));
-            } else if ending.is_ok() {
-                events.push((job, Event::Starved));
+            match (tokens.as_slice(), *ending.as_ref().unwrap_or(&None)) {
+                ([], _) => events.extend(ending.is_ok().then_some((job, Event::Starved))),
+                (&[token], None) => events.push((job, Event::Token(token))),
+                (tokens, finish) => events.push((job, Event::Tokens(tokens.into(), finish))),
             }
             match ending {
                 Ok(None) => continue,

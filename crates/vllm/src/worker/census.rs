@@ -19,9 +19,11 @@ pub(super) struct Census {
 }
 
 impl Census {
-    pub(super) fn new(streams: &[Stream], is_crowded: bool) -> Self {
+    pub(super) fn take(&mut self, streams: &[Stream], is_crowded: bool) {
         let places = streams.iter().enumerate().filter_map(|(place, it)| Some((it.job?, place)));
-        Self { places: places.collect(), is_crowded, events_left: streams.len() }
+        self.places.clear();
+        self.places.extend(places);
+        (self.is_crowded, self.events_left) = (is_crowded, streams.len());
     }
 
     /// Call this when a stream comes, goes, or changes its job or its owner.

@@ -182,6 +182,8 @@ pub enum Event {
     /// Those of the next event's tokens.
     Logprobs(Vec<Logprob>),
     Tokens(Vec<TokenId>, Option<Finish>),
+    /// The usual case of those, which needs no allocation: one token, after which the stream goes on.
+    Token(TokenId),
     /// A stream has missed this step for want of a block. An engine that [pauses](super::Engine::can_pause) finds it one.
     Starved,
     Resumed,
@@ -192,6 +194,12 @@ pub enum Event {
     /// A page has failed its check, so the job is over.
     #[serde(skip)]
     Broken(Failure),
+}
+
+impl Event {
+    pub(super) fn has_tokens(&self) -> bool {
+        matches!(self, Self::Token(_) | Self::Tokens(..))
+    }
 }
 
 impl Request {
