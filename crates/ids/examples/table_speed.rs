@@ -212,8 +212,9 @@ fn main() {
     );
 
     let (start, mut bytes, mut cursor) = (cpu_time(), 0, Some(Cursor::default()));
-    while let Some((chunk, next)) = cursor.map(|at| shard.table.chunk(at, 256 << 10)) {
-        (bytes, cursor) = (bytes + minicbor::to_vec(chunk).unwrap().len(), next);
+    shard.table.begin_view(0);
+    while let Some((chunks, next)) = cursor.and_then(|at| shard.table.chunks(0, at, 256 << 10)) {
+        (bytes, cursor) = (bytes + chunks.iter().map(|it| it.len()).sum::<usize>(), next);
     }
     println!("Encoding a copy of {} MB took {:.1?}.", bytes / 1_000_000, cpu_time() - start);
 }

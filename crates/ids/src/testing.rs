@@ -27,10 +27,11 @@ impl Group {
     /// Starts again in a later term, with only what a snapshot's bytes hold. Its links must have been closed.
     pub fn restart(&mut self, now: Duration) {
         let (mut table, mut cursor) = (Table::new(self.table.id()), Some(Default::default()));
-        while let Some(at) = cursor {
-            let (chunk, next) = self.table.chunk(at, 4096);
-            let bytes = minicbor::to_vec(chunk).expect("a vector has room");
-            table.absorb(minicbor::decode(&bytes).expect("it has just been encoded"));
+        self.table.begin_view(0);
+        while let Some((chunks, next)) = cursor.and_then(|at| self.table.chunks(0, at, 4096)) {
+            for chunk in chunks {
+                table.absorb(minicbor::decode(&chunk).expect("it has just been encoded"));
+            }
             cursor = next;
         }
         *self = Self::leading(now, table, self.settings, self.term + 1);

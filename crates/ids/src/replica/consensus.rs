@@ -315,9 +315,10 @@ impl Consensus {
 
     /// Goes on with a follower that had fallen behind the log, and whose copy reaches `applied`.
     pub fn resume(&mut self, ordinal: usize, applied: u64) {
-        let (first, committed) = (self.first_index(), self.committed());
+        // That copy's donor may know of a commit which a new leader does not.
+        let (first, last) = (self.first_index(), self.last().index);
         if self.is_leader()
-            && (first..=committed + 1).contains(&(applied + 1))
+            && (first..=last + 1).contains(&(applied + 1))
             && let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(ordinal))
             && progress.next_idx < first
         {
@@ -438,6 +439,18 @@ mod tests {
             let term = group.iter().find(|(_, it)| it.is_leader()).map(|(_, it)| it.term());
             assert!(matches!(term, Some(2 | 3)), "{term:?} with {delay} and {head_start}");
         }
+    }
+
+    #[test]
+    fn a_leader_goes_on_with_a_follower_whose_copy_is_past_the_last_commit_that_it_knows_of() {
+        let entries = VecDeque::from([Entry { term: 1, index: 6, ..Entry::default() }]);
+        let log = (Position { term: 1, index: 5 }, entries);
+        let mut leader = Consensus::start(&Settings::new(0, 3), log, 5, (1, raft::INVALID_ID));
+        leader.node.raft.become_candidate();
+        leader.node.raft.become_leader();
+        leader.node.raft.mut_prs().get_mut(raft_id(1)).unwrap().next_idx = 2;
+        leader.resume(1, 6);
+        assert_eq!(leader.node.raft.prs().get(raft_id(1)).unwrap().next_idx, 7);
     }
 
     #[test]

@@ -1,8 +1,7 @@
 //! Copies of the table. Each becomes its taker's snapshot, and its table too if that has fallen behind.
 //!
-//! The taker fetches one bounded piece at a time. The donor applies nothing meanwhile, so its table
-//! stays as it was. It still votes and takes entries, so commits go on. A follower that compacts its log
-//! is its own donor, and a leader's is a follower.
+//! The taker fetches one bounded piece at a time, from a view of the donor's table, which goes on meanwhile.
+//! A replica that compacts its log is its own donor.
 
 use std::time::Duration;
 
@@ -19,40 +18,22 @@ const NEXT_DONOR_AFTER: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(400);
 
 /// Either side waits at least so long for the other.
-const PATIENCE_MIN: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE_MIN: Duration = Duration::from_secs(1);
 
 /// Pieces grow while they add less than this to a round trip, and shrink if they add over twice as much.
 /// Hellos and heartbeats wait behind them.
 const PIECE_TIME: Duration = Duration::from_millis(40);
 const PIECE_BYTES_MIN: u32 = 4 << 10;
-const PIECE_BYTES_MAX: u32 = 256 << 10;
+const PIECE_BYTES_MAX: u32 = 2 << 20;
 
-/// The donor's side: for whom it holds its table still.
+/// A replica's thread takes about half a millisecond for such a piece of its own table.
+const OWN_PIECE_BYTES: u32 = 256 << 10;
+
+/// The donor's side: its view for one taker.
 pub(super) struct Giving {
     pub position: Position,
-    /// Each with how much longer it is waited for, unless its hellos say that it is taking this copy.
-    takers: Vec<(usize, Duration)>,
-}
-
-impl Giving {
-    pub fn new(position: Position) -> Self {
-        Self { position, takers: Vec::new() }
-    }
-
-    /// Notes that `taker` is being sent that piece.
-    pub fn note(&mut self, taker: usize, piece: &Piece) {
-        self.takers.retain(|&(ordinal, _)| ordinal != taker);
-        self.takers.extend(piece.next.map(|_| (taker, PATIENCE_MIN)));
-    }
-
-    pub fn pass(&mut self, time: Duration, is_taking: impl Fn(usize) -> bool) {
-        self.takers.iter_mut().for_each(|(_, wait)| *wait = wait.saturating_sub(time));
-        self.takers.retain(|&(ordinal, wait)| !wait.is_zero() || is_taking(ordinal));
-    }
-
-    pub fn is_over(&self) -> bool {
-        self.takers.is_empty()
-    }
+    /// How much longer the taker is waited for, unless it says that it is taking this copy.
+    pub wait: Duration,
 }
 
 /// The taker's side.
@@ -96,7 +77,7 @@ impl Taking {
         }
         let Some(copy) = self.copy.as_mut().filter(|it| it.cursor.is_some()) else { return false };
         copy.silence += time;
-        if copy.donor == me || peers.of(copy.history).any(|(_, it)| it.can_give) {
+        if copy.donor == me || peers.of(copy.history).next().is_some() {
             copy.waited += time;
         }
         peers.show_copy_gone(copy.copying())
@@ -120,7 +101,7 @@ impl Taking {
             }
         };
         self.retry_in = retry_in;
-        Some((donor, Fetch { cursor, bytes: if donor == me { PIECE_BYTES_MAX } else { bytes } }))
+        Some((donor, Fetch { cursor, bytes: if donor == me { OWN_PIECE_BYTES } else { bytes } }))
     }
 
     /// Moves on past that piece, and returns its copy. None unless it is the next.

@@ -28,10 +28,6 @@ impl Log {
         Self { initial, base, entries, bytes, written, unwritten_bytes: 0 }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn unwritten_bytes(&self) -> usize {
         self.unwritten_bytes
     }

@@ -1,18 +1,17 @@
 //! A replica that has a table: it follows the log, applies it, and gives copies.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::table::Leader;
-use minicbor::bytes::ByteVec;
 
 use super::Settings;
 use super::consensus::Consensus;
-use super::copy::Giving;
+use super::copy::{Giving, PATIENCE_MIN};
 use super::messages::{Copying, Fetch, History, Piece, Report};
 use super::peers::Peers;
 use crate::disk::Position;
-use crate::{Entry, Service, Table};
+use crate::{Cursor, Entry, Service, Table};
 
 /// A backlog is applied this much at a time, so that heartbeats are answered in between.
 const APPLY_BYTES_MAX: usize = 128 << 10;
@@ -20,8 +19,8 @@ const APPLY_BYTES_MAX: usize = 128 << 10;
 /// What other replicas say that they have applied is a little out of date.
 const SPARE_ENTRIES: u64 = 256;
 
-/// A leader that has committed nothing for so long needs a follower to catch up, and gives a copy itself.
-const STALLED_AFTER: Duration = Duration::from_millis(200);
+/// A replica with so many committed entries still to apply would keep gateways waiting.
+const FAR_BEHIND_ENTRIES: u64 = 512;
 
 /// Table time stands still once nothing has been committed for so long.
 const STILL_AFTER: Duration = Duration::from_millis(500);
@@ -42,10 +41,11 @@ pub(super) struct Member {
     applied: u64,
     /// The entries that it has written and not yet applied, to save decoding them.
     proposed: VecDeque<(Position, Entry)>,
-    giving: Option<Giving>,
+    /// By the ordinal of each taker.
+    giving: BTreeMap<usize, Giving>,
     /// The last committed entry as of the last tick, and for how long it has been that.
     last_commit: (u64, Duration),
-    /// It has been [up to date](Self::is_up_to_date). A voter that then holds its table still stays ready.
+    /// It has applied all that was committed, at some time since it started.
     has_replayed: bool,
     /// How long a sync takes on the disks that a commit needs.
     sync_time: Duration,
@@ -71,7 +71,7 @@ impl Member {
             consensus,
             table,
             proposed: VecDeque::new(),
-            giving: None,
+            giving: BTreeMap::new(),
             has_replayed: false,
             sync_time: Duration::ZERO,
             is_disk_lagging: false,
@@ -92,17 +92,17 @@ impl Member {
         self.last_commit.1 < STILL_AFTER
     }
 
-    pub fn is_disk_lagging(&self) -> bool {
-        self.is_disk_lagging
+    /// Whether it would answer late, since its disk or its table lags.
+    pub fn is_lagging(&self) -> bool {
+        self.is_disk_lagging || self.applied + FAR_BEHIND_ENTRIES < self.consensus.committed()
     }
 
     /// What gateways are told.
     pub fn leader(&self) -> Leader {
-        let is_held_back = self.giving.is_some() && self.applied < self.consensus.committed();
         match self.consensus.leader() {
             _ if self.consensus.is_leader() => Leader::Me,
-            // It would answer late, so gateways had better ask another.
-            Some(_) if !is_held_back && !self.is_disk_lagging => Leader::Other,
+            // Or else gateways had better ask another.
+            Some(_) if !self.is_lagging() => Leader::Other,
             _ => Leader::Unknown,
         }
     }
@@ -113,22 +113,16 @@ impl Member {
             first_index: self.consensus.first_index(),
             applied: self.applied,
             is_leader: self.consensus.is_leader(),
-            can_give: self.can_give(),
             can_lead: would_lead && self.is_fit_to_lead(),
         }
     }
 
     pub fn is_fit_to_lead(&self) -> bool {
-        self.is_up_to_date() && !self.is_disk_lagging
-    }
-
-    /// Whether its table follows the log. If it does not, gateways would wait for it as their leader.
-    fn is_up_to_date(&self) -> bool {
-        self.giving.is_none() && self.applied == self.consensus.committed()
+        !self.has_work() && !self.is_disk_lagging
     }
 
     pub fn has_work(&self) -> bool {
-        self.giving.is_none() && self.applied < self.consensus.committed()
+        self.applied < self.consensus.committed()
     }
 
     pub fn readiness(&self) -> Result<(), &'static str> {
@@ -158,26 +152,33 @@ impl Member {
                 self.consensus.timeouts.note_stillness(time);
             }
         }
-        self.has_replayed |= self.is_up_to_date();
+        self.has_replayed |= !self.has_work();
         self.sync_time = peers.sync_time(own_sync_time);
         self.is_disk_lagging = own_sync_time > LAGGING_SYNC_TIME_MIN
             && own_sync_time > LAGGING_FACTOR * peers.others_sync_time()
             && peers.in_touch().next().is_some();
         peers.of(history).for_each(|(ordinal, it)| self.consensus.resume(ordinal, it.applied));
 
-        let wanted = peers.least_applied().into_iter().chain(copying.map(|it| it.index));
+        let me = settings.ordinal;
+        let given = self.giving.iter().filter(|it| *it.0 != me).map(|(_, it)| it.position.index);
+        let taken = copying.filter(|it| it.donor != me).map(|it| it.index);
+        let wanted = peers.least_applied().into_iter().chain(given).chain(taken);
         let unwanted = wanted.fold(self.applied, u64::min).saturating_sub(SPARE_ENTRIES);
         let log_bytes_max = settings.log_bytes_max + self.table.used_bytes() as usize;
         self.consensus.trim(unwanted, self.applied, log_bytes_max);
-        let is_log_full = self.consensus.log().bytes() > log_bytes_max;
-        // A lone replica has no other donor, and so pauses.
-        let must_lead = self.consensus.is_leader() && settings.replicas > 1;
-        let is_behind = self.applied < committed;
-        self.giving.take_if(|giving| {
-            let its = Copying { donor: settings.ordinal, index: giving.position.index };
-            giving.pass(time, |taker| peers.is_taking(taker, its));
-            let is_done = copying != Some(its) && (giving.is_over() || is_log_full && is_behind);
-            is_done || must_lead && is_behind
+        self.giving.retain(|&taker, Giving { position, wait }| {
+            *wait = wait.saturating_sub(time);
+            let its = Copying { donor: me, index: position.index };
+            // A copy is of no use without the entries that follow it.
+            let can_follow = its.index + 1 >= self.consensus.first_index();
+            let is_wanted = match taker == me {
+                true => copying == Some(its),
+                false => can_follow && (!wait.is_zero() || peers.is_taking(taker, its)),
+            };
+            if !is_wanted {
+                self.table.end_view(taker);
+            }
+            is_wanted
         });
     }
 
@@ -188,7 +189,7 @@ impl Member {
         self.proposed.push_back((place, entry));
     }
 
-    /// Applies some of the committed entries, unless it is giving a copy.
+    /// Applies some of the committed entries.
     pub fn apply(&mut self, service: &mut Service) {
         let mut bytes = 0;
         while self.has_work() && bytes < APPLY_BYTES_MAX {
@@ -206,41 +207,37 @@ impl Member {
         }
     }
 
-    /// The piece that another replica asks for, if this one can give it.
+    /// The piece that a replica asks for, which may be this one. The first begins a view.
     pub fn give(&mut self, taker: usize, fetch: Fetch) -> Option<Piece> {
-        let piece = (self.giving.is_some() || self.can_give()).then(|| self.piece(fetch))?;
-        self.giving.as_mut()?.note(taker, &piece);
+        if fetch.cursor == Cursor::default() && !self.giving.contains_key(&taker) {
+            let position = self.consensus.log().position(self.applied);
+            self.giving.insert(taker, Giving { position, wait: PATIENCE_MIN });
+            self.table.begin_view(taker);
+        }
+        let giving = self.giving.get_mut(&taker)?;
+        let piece = piece_of(&mut self.table, taker, giving.position, fetch)?;
+        giving.wait = PATIENCE_MIN;
+        if piece.next.is_none() {
+            self.giving.remove(&taker);
+            self.table.end_view(taker);
+        }
         Some(piece)
     }
 
-    /// A piece of its table, which it then holds still.
-    pub fn piece(&mut self, Fetch { cursor, bytes }: Fetch) -> Piece {
-        let position = self.consensus.log().position(self.applied);
-        self.giving.get_or_insert_with(|| Giving::new(position));
-        piece_of(&self.table, position, Fetch { cursor, bytes })
-    }
-
-    /// Goes on applying, unless another replica is still taking a copy.
-    pub fn end_own_copy(&mut self) {
-        self.giving.take_if(|it| it.is_over());
-    }
-
-    fn can_give(&self) -> bool {
-        let is_stalled = self.last_commit.1 >= STALLED_AFTER + 3 * self.sync_time;
-        !self.has_work() && (!self.consensus.is_leader() || is_stalled)
+    /// The entry after which each of its views began.
+    pub fn views(&self) -> Vec<u64> {
+        self.giving.values().map(|it| it.position.index).collect()
     }
 }
 
-pub(super) fn piece_of(table: &Table, position: Position, Fetch { cursor, bytes }: Fetch) -> Piece {
-    let (mut chunks, mut next, mut left) = (Vec::new(), Some(cursor), bytes as usize);
-    while let Some(cursor) = next.filter(|_| left > bytes as usize / 2) {
-        let chunk;
-        (chunk, next) = table.chunk(cursor, left);
-        let chunk = minicbor::to_vec(chunk).expect("it is plain data");
-        left = left.saturating_sub(chunk.len());
-        chunks.push(ByteVec::from(chunk));
-    }
-    Piece { position, cursor, next, chunks }
+pub(super) fn piece_of(
+    table: &mut Table,
+    taker: usize,
+    position: Position,
+    Fetch { cursor, bytes }: Fetch,
+) -> Option<Piece> {
+    let (chunks, next) = table.chunks(taker, cursor, bytes as usize)?;
+    Some(Piece { position, cursor, next, chunks })
 }
 
 pub(super) fn absorb(table: &mut Table, chunk: &[u8]) {

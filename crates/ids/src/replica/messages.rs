@@ -73,6 +73,7 @@ pub(super) struct Hello {
     /// The latest rules by which it can apply an entry.
     #[n(3)]
     pub rules: u32,
+    /// The copy that it is taking from another.
     #[n(4)]
     pub copying: Option<Copying>,
     #[n(5)]
@@ -83,6 +84,9 @@ pub(super) struct Hello {
     /// Some forecasts of gateways that have fallen silent.
     #[n(7)]
     pub forecasts: Vec<Abandoned>,
+    /// The `index` of each copy that it is giving.
+    #[n(8)]
+    pub giving: Option<Vec<u64>>,
 }
 
 /// The copy of which a replica has a part: that of the table as it was after the entry `index`.
@@ -98,7 +102,7 @@ impl Hello {
     /// Whether it says more than that the log has moved on.
     pub fn is_news_after(&self, last: &Self) -> bool {
         let gist = |hello: &Self| {
-            let report = hello.report.map(|it| (it.is_leader, it.can_give, it.can_lead));
+            let report = hello.report.map(|it| (it.is_leader, it.can_lead));
             let synced = hello.synced.map(|it| (it.table, it.trust, it.lives, it.stage));
             (hello.hears, hello.copying, report, synced)
         };
@@ -117,10 +121,7 @@ pub(super) struct Report {
     pub applied: u64,
     #[n(2)]
     pub is_leader: bool,
-    /// Whether it would give a copy.
-    #[n(3)]
-    pub can_give: bool,
-    /// Whether it would lead. It would not while it gives a copy, its disk lags, or it is stopping.
+    /// Whether it would lead. It would not while its table or its disk lags, or it is stopping.
     #[n(4)]
     pub can_lead: bool,
 }

@@ -94,6 +94,8 @@ pub struct Replica {
     /// When its snapshot was begun, if this process did that, and the copy that it is taking.
     snapshot_at: Option<Duration>,
     copy_began_at: Duration,
+    /// When it may take the next piece of its own table.
+    piece_at: Duration,
     service: Service,
     is_draining: bool,
     actions: Vec<Action>,
@@ -125,6 +127,7 @@ impl Replica {
             taking: Taking::default(),
             snapshot_at: None,
             copy_began_at: Duration::ZERO,
+            piece_at: Duration::ZERO,
             service: Service::new(crate::Settings::new(lease, memory_bytes, keep_answers)),
             is_draining: false,
             actions: Vec::new(),
@@ -267,14 +270,15 @@ impl Replica {
 
     /// It may be in the past.
     pub fn wake_at(&self) -> Duration {
-        let can_copy = self.taking.copy.is_some() && self.taking.is_due();
+        let can_copy =
+            self.taking.copy.is_some() && self.taking.is_due() && self.store.takes_chunks();
+        let idle_until = if can_copy { self.piece_at.min(self.sleep.end) } else { self.sleep.end };
         match &self.member {
             Some(member) if member.has_work() => Duration::ZERO,
-            _ if can_copy && self.store.takes_chunks() => Duration::ZERO,
             Some(member) if member.consensus.can_propose() && self.service.has_proposals() => {
-                self.propose_at.min(self.sleep.end)
+                self.propose_at.min(idle_until)
             }
-            _ => self.sleep.end,
+            _ => idle_until,
         }
     }
 
@@ -348,10 +352,11 @@ impl Replica {
             let own_sync_time = self.store.sync_time(now);
             let copying = self.taking.copy.as_ref().map(|it| it.copying());
             member.tick(time, &Surroundings { settings, history, peers, own_sync_time, copying });
+            self.service.set_sync_time(member.sync_time());
             if self.stage != Stage::Asking {
                 member.consensus.tick(ticks, member.sync_time());
             }
-            if member.consensus.is_leader() && (self.is_draining || member.is_disk_lagging()) {
+            if member.consensus.is_leader() && (self.is_draining || member.is_lagging()) {
                 let willing = peers.of(history).filter(|(_, it)| it.can_lead);
                 member.consensus.hand_over(willing.map(|(ordinal, _)| ordinal));
             }
@@ -367,21 +372,23 @@ impl Replica {
 
     /// Tells every replica of this one, at once if there is news.
     fn say_hello(&mut self, now: Duration) {
+        let me = self.settings.ordinal;
         let hello = Hello {
             hears: self.peers.heard(),
             synced: self.store.synced().copied(),
             report: self.member.as_ref().map(|member| member.report(self.would_lead())),
             rules: RULES,
-            copying: self.taking.copy.as_ref().map(|it| it.copying()),
+            copying: self.taking.copy.as_ref().map(|it| it.copying()).filter(|it| it.donor != me),
             sync_time: self.store.sync_time(now),
             capacity_bytes: self.store.capacity_bytes(),
             forecasts: Vec::new(),
+            giving: self.member.as_ref().map(Member::views),
         };
         let (last, due_at) = &self.last_hello;
         if now < *due_at && !hello.is_news_after(last) {
             return;
         }
-        let (forecasts, me) = (self.service.forecasts.next_abandoned(), self.settings.ordinal);
+        let forecasts = self.service.forecasts.next_abandoned();
         for to in (0..self.settings.replicas).filter(|&it| it != me) {
             self.send(to, Body::Hello(Hello { forecasts: forecasts.clone(), ..hello.clone() }));
         }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
+
 use super::messages::{Copying, Hello, History, Report};
 use crate::disk::Stage;
 use crate::table::RULES;
@@ -111,8 +113,11 @@ impl Peers {
 
     /// Whether the donor's last hello shows that it has that copy no more.
     pub fn show_copy_gone(&self, Copying { donor, index }: Copying) -> bool {
-        let has_copy = |it: Report| it.applied <= index;
-        self.heard[donor].as_ref().is_some_and(|it| !it.hello.report.is_some_and(has_copy))
+        self.heard[donor].as_ref().is_some_and(|Peer { hello, .. }| {
+            // That hello may be from before the copy began.
+            hello.report.is_none_or(|it| it.applied > index)
+                && !hello.giving.iter().flatten().contains(&index)
+        })
     }
 
     /// Whether that replica last said that it is taking this copy.

@@ -1,16 +1,18 @@
 //! When a replica takes a [copy](super::copy), from whom, and how that becomes its snapshot.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::table::TableId;
+use itertools::Itertools;
 use raft::prelude::Message;
 
+use super::Replica;
 use super::consensus::Consensus;
 use super::copy::{TableCopy, Taking};
 use super::member::{self, Member};
 use super::messages::{Body, Fetch, History, Piece};
-use super::{Replica, Settings};
 use crate::disk::{Position, Store, Trust};
 use crate::{Cursor, Table};
 
@@ -22,28 +24,11 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 pub(super) const DISK_PER_TABLE: u64 = 4;
 const DISK_PER_LOG: u64 = 8;
 
-/// How badly a replica needs a new snapshot, to shorten its log and to be rid of old answers.
-#[derive(Clone, Copy, PartialEq)]
-enum Need {
-    None,
-    /// A follower waits for its turn.
-    Due,
-    Overdue,
-}
+/// A replica takes the pieces of its own table this far apart, which leaves its thread and its disk to commits.
+const OWN_PIECE_INTERVAL: Duration = Duration::from_millis(4);
 
-impl Need {
-    /// Later ordinals wait a little longer, so that they take turns.
-    fn of(settings: &Settings, store: &Store, age: Duration) -> Self {
-        let log_bytes_max = (settings.compact_after_bytes.max(store.snapshot_bytes()))
-            .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
-        let by_size = store.log_bytes() as f64 / log_bytes_max as f64;
-        match by_size.max(2.0 * age.div_duration_f64(settings.purge_within)) {
-            1.8.. => Self::Overdue,
-            share if share >= 1.0 + settings.ordinal as f64 / 16.0 => Self::Due,
-            _ => Self::None,
-        }
-    }
-}
+/// That interval shrinks to nothing as the [need](Replica::need) grows from the first of these to the second.
+const HASTE: Range<f64> = 1.3..1.8;
 
 /// Cuts a leader's message down to the entries that the disk has room for until its next snapshot, since a
 /// backlog could fill it. False if none is left. It takes one at least, if a snapshot would free nothing.
@@ -67,11 +52,12 @@ impl Replica {
             return;
         }
         self.drop_table();
-        let (table, me) = (Table::new(id), self.settings.ordinal);
+        let (mut table, me) = (Table::new(id), self.settings.ordinal);
         let fetch = Fetch { cursor: Cursor::default(), bytes: u32::MAX };
-        let piece = member::piece_of(&table, FOUNDING, fetch);
+        table.begin_view(me);
+        let piece = member::piece_of(&mut table, me, FOUNDING, fetch).expect("it has a view");
         let history = History { table: id, trust: Trust::default() };
-        self.begin_copy(TableCopy::new(history, FOUNDING, Some(table), me));
+        self.begin_copy(TableCopy::new(history, FOUNDING, Some(Table::new(id)), me));
         self.take_piece(me, piece);
     }
 
@@ -82,22 +68,35 @@ impl Replica {
 
     /// Asks for the next piece, if it needs one and its disk has room for it.
     pub(super) fn fetch(&mut self, now: Duration) {
-        if !self.taking.is_due() || !self.store.takes_chunks() {
+        if !self.taking.is_due() || !self.store.takes_chunks() || now < self.piece_at {
             return;
         }
         let donors = if self.taking.copy.is_none() { self.donors(now) } else { Vec::new() };
         let me = self.settings.ordinal;
         match (self.taking.ask(me, &donors), &mut self.member) {
             (Some((donor, fetch)), Some(member)) if donor == me => {
-                let piece = member.piece(fetch);
-                self.handle_piece(now, me, self.history(), piece);
-                if let (None, Some(member)) = (self.taking.copying(), &mut self.member) {
-                    member.end_own_copy();
+                if let Some(piece) = member.give(me, fetch) {
+                    self.handle_piece(now, me, self.history(), piece);
                 }
+                let leisure = (HASTE.end - self.need(now)) / (HASTE.end - HASTE.start);
+                self.piece_at = now + OWN_PIECE_INTERVAL.mul_f64(leisure.clamp(0.0, 1.0));
             }
             (Some((donor, fetch)), _) => self.send(donor, Body::Fetch(fetch)),
             (None, _) => {}
         }
+    }
+
+    /// How badly it needs a new snapshot, to shorten its log and to be rid of old answers. One is due at 1,
+    /// and must be whole at 2.
+    fn need(&self, now: Duration) -> f64 {
+        let (settings, store) = (&self.settings, &self.store);
+        let log_bytes_max = (settings.compact_after_bytes.max(store.snapshot_bytes()))
+            .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
+        // An earlier process's snapshot is taken to be due. Or else frequent restarts would keep old answers.
+        let unknown = now + settings.purge_within / 2;
+        let age = self.snapshot_at.map_or(unknown, |at| now.saturating_sub(at));
+        let by_size = store.log_bytes() as f64 / log_bytes_max as f64;
+        by_size.max(2.0 * age.div_duration_f64(settings.purge_within))
     }
 
     /// The replicas that could give it a copy, if it needs one.
@@ -108,30 +107,17 @@ impl Replica {
         let peers = self.peers.of(history);
         let leaders = peers.clone().filter(|(_, it)| it.is_leader);
         let leaders_first = leaders.map(|(_, it)| it.first_index).max().unwrap_or(0);
-        let reaching = |first| {
-            let able = peers.clone().filter(|(_, it)| it.can_give && it.applied + 1 >= first);
-            Vec::from_iter(able.map(|(ordinal, _)| ordinal))
-        };
         let is_following = |it: &&Member| leaders_first <= it.consensus.committed() + 1;
         let Some(member) = self.member.as_ref().filter(is_following) else {
-            return reaching(leaders_first);
+            let able = peers.filter(|(_, it)| it.applied + 1 >= leaders_first);
+            // A leader is the busiest, and gives only if no other can.
+            let best = able.min_set_by_key(|(_, it)| it.is_leader);
+            return best.into_iter().map(|(ordinal, _)| ordinal).collect();
         };
-        let is_anothers_turn = self.peers.in_touch().any(|it| it.hello.copying.is_some());
-        // An earlier process's snapshot is taken to be due. Or else frequent restarts would keep old answers.
-        let unknown = now + self.settings.purge_within / 2;
-        let age = self.snapshot_at.map_or(unknown, |at| now.saturating_sub(at));
-        match Need::of(&self.settings, &self.store, age) {
-            Need::None => Vec::new(),
-            // While its table is held still for another's copy, all that has come since would be written again.
-            _ if member.applied() < member.consensus.committed() => Vec::new(),
-            _ if member.consensus.is_leader() && self.settings.replicas > 1 => {
-                // A follower that lags would give a copy that leaves the log as long as it is.
-                let halfway = self.store.snapshot_index().midpoint(member.applied());
-                reaching(member.consensus.first_index().max(halfway + 1))
-            }
-            Need::Due if is_anothers_turn => Vec::new(),
-            Need::Due | Need::Overdue => vec![self.settings.ordinal],
-        }
+        // Later ordinals wait a little longer, so that a majority never begins at once.
+        let is_due = self.need(now) >= 1.0 + self.settings.ordinal as f64 / 16.0;
+        // What it has yet to apply would be written again.
+        Vec::from_iter((is_due && !member.has_work()).then_some(self.settings.ordinal))
     }
 
     pub(super) fn handle_piece(

@@ -112,6 +112,11 @@ impl Service {
         self.disk_room_bytes = Some(bytes);
     }
 
+    /// Notes how long a sync takes on the disks that a commit needs.
+    pub fn set_sync_time(&mut self, time: Duration) {
+        self.lead.iter_mut().for_each(|it| it.queue.set_sync_time(time));
+    }
+
     /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
     pub fn set_standing(&mut self, now: Duration, standing: Option<Standing>) {
         self.forecasts.pass_time(now);

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Range;
+use std::time::Duration;
 
 use baton_protocol::table::{Batch, Command, LeaseId, Proposal};
 
@@ -19,6 +20,11 @@ const ENTRY_COMMANDS: usize = 2048;
 
 /// Heartbeats share their links and their thread with entries, so only this much may be ahead of them.
 const UNAPPLIED_COMMANDS_MAX: usize = 2 * ENTRY_COMMANDS;
+
+/// Entries that wait for disks are ahead of nothing, and a commit waits for up to two syncs. So the log may also
+/// have what a replica can apply in that time, unless the disks are taken to hang.
+const COMMAND_TIME: Duration = Duration::from_micros(4);
+const SYNC_TIME_MAX: Duration = Duration::from_millis(60);
 
 /// While this many commands wait for the log, further proposals are dropped.
 const WAITING_COMMANDS_MAX: usize = 1 << 18;
@@ -61,6 +67,8 @@ pub(super) struct Queue {
     waiting_commands: usize,
     /// In entries that it has written.
     unapplied_commands: usize,
+    /// How many of those may be waiting for the disks.
+    syncing_commands: usize,
     /// For each gateway with a command that is not yet applied, the unbroken run of numbers that ends there.
     taken: BTreeMap<LeaseId, Range<u64>>,
 }
@@ -100,9 +108,15 @@ impl Queue {
         }
     }
 
+    pub(super) fn set_sync_time(&mut self, time: Duration) {
+        self.syncing_commands =
+            (2 * time.min(SYNC_TIME_MAX)).div_duration_f64(COMMAND_TIME) as usize;
+    }
+
     /// Whether [`Self::take`] would give anything.
     pub(super) fn is_ready(&self) -> bool {
-        !self.waiting.is_empty() && self.unapplied_commands < UNAPPLIED_COMMANDS_MAX
+        !self.waiting.is_empty()
+            && self.unapplied_commands < UNAPPLIED_COMMANDS_MAX + self.syncing_commands
     }
 
     /// The proposals for the next entry.

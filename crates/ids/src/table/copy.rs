@@ -4,12 +4,15 @@ use std::ops::Bound;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{LeaseId, Unbilled};
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
 use super::lease::Lease;
 use super::record::Record;
+use super::records::Records;
 use super::room::RECORD_BYTES;
 use super::tombstones::{Name, Tombstone};
+use super::views::View;
 use super::{Head, Table};
 
 /// The most that a tombstone takes in a chunk.
@@ -32,13 +35,11 @@ enum Part {
     Tombstones(#[n(0)] Vec<(Name, Tombstone)>),
     /// Each with the start of its log.
     #[n(4)]
-    Records(#[n(0)] Vec<(Record, LogBytes)>),
+    Records(#[n(0)] Vec<(Record, ByteVec)>),
     /// More of the last record's log.
     #[n(5)]
-    Log(#[n(0)] RequestKey, #[n(1)] LogBytes),
+    Log(#[n(0)] RequestKey, #[n(1)] ByteVec),
 }
-
-type LogBytes = minicbor::bytes::ByteVec;
 
 /// How far a copy has got. The default is its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -63,57 +64,29 @@ enum Next {
 }
 
 impl Table {
-    /// Returns one chunk, and where the next begins if there may be one. No entry may be applied
-    /// between a copy's first chunk and its last. Equal tables give equal chunks.
-    ///
-    /// A chunk has about `bytes_max` at most, or else one lease with its unacknowledged outcomes.
-    pub fn chunk(&self, Cursor(next): Cursor, bytes_max: usize) -> (Chunk, Option<Cursor>) {
-        let bytes_max = bytes_max.max(1);
-        let (part, next) = match next {
-            Next::Head => (Part::Head(self.head), Some(Next::LeaseAfter(None))),
-            Next::LeaseAfter(last) => match self.leases.range(after(last)).next() {
-                Some((&id, lease)) => {
-                    (Part::Lease(id, Box::new(lease.clone())), Some(Next::LeaseAfter(Some(id))))
-                }
-                None => self.unbilled_from(0, bytes_max),
-            },
-            Next::UnbilledFrom(first) => self.unbilled_from(first, bytes_max),
-            Next::TombstonesFrom(first) => {
-                let mut rest = self.records.tombstones.from(first);
-                let taken = rest.by_ref().take(bytes_max.div_ceil(TOMBSTONE_BYTES)).collect();
-                let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
-                (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
-            }
-            Next::RecordsAfter(last) => self.records_after(last, bytes_max),
-            Next::LogFrom(key, start) => {
-                let (bytes, next) = piece_of_log(self.records.get(key), start, bytes_max);
-                (Part::Log(key, bytes), next)
-            }
+    /// Returns about `bytes_max` of the reader's [view](Self::begin_view) in chunks, and where the next begin if
+    /// there may be any. Equal tables give equal chunks. None if it has no view, or has asked for later records.
+    pub fn chunks(
+        &mut self,
+        reader: usize,
+        Cursor(first): Cursor,
+        bytes_max: usize,
+    ) -> Option<(Vec<ByteVec>, Option<Cursor>)> {
+        let key = match first {
+            Next::RecordsAfter(key) => key,
+            Next::LogFrom(key, _) => Some(key),
+            _ => None,
         };
-        (Chunk(part), next.map(Cursor))
-    }
-
-    fn unbilled_from(&self, first: usize, bytes_max: usize) -> (Part, Option<Next>) {
-        let count = bytes_max.div_ceil(RECORD_BYTES as usize);
-        let taken = Vec::from_iter(self.unbilled.iter().skip(first).take(count).cloned());
-        let next = match taken.len() == count {
-            true => Next::UnbilledFrom(first + count),
-            false => Next::TombstonesFrom(Name::default()),
-        };
-        (Part::Unbilled(taken), Some(next))
-    }
-
-    fn records_after(&self, last: Option<RequestKey>, mut left: usize) -> (Part, Option<Next>) {
-        let mut taken = Vec::new();
-        for record in self.records.range(after(last)).map(|it| self.records.at(it)) {
-            let (log, next) = piece_of_log(Some(record), 0, left);
-            left = left.saturating_sub(RECORD_BYTES as usize + log.len());
-            taken.push((record.without_log(), log));
-            if left == 0 {
-                return (Part::Records(taken), next);
-            }
+        let (view, records) = self.view_from(reader, key)?;
+        let (mut chunks, mut next, mut left) = (Vec::new(), Some(first), bytes_max.max(1));
+        while let Some(at) = next.filter(|_| left > bytes_max / 2) {
+            let part;
+            (part, next) = view.part(records, at, left);
+            let chunk = minicbor::to_vec(Chunk(part)).expect("it is plain data");
+            left = left.saturating_sub(chunk.len());
+            chunks.push(chunk.into());
         }
-        (Part::Records(taken), None)
+        Some((chunks, next.map(Cursor)))
     }
 
     /// Adds a chunk to a [new](Table::new) table, which must get each chunk once, and in order.
@@ -125,7 +98,11 @@ impl Table {
             Part::Unbilled(unbilled) => self.unbilled.extend(unbilled),
             Part::Tombstones(tombstones) => {
                 for (name, tombstone) in tombstones {
-                    records.tombstones.insert(name, tombstone, &mut records.room);
+                    records.tombstones.insert(
+                        name,
+                        tombstone,
+                        (&mut records.room, &mut records.views),
+                    );
                 }
             }
             Part::Records(records) => {
@@ -145,16 +122,73 @@ impl Table {
     }
 }
 
+impl View {
+    /// A part has about `bytes_max` at most, or else one lease with its unacknowledged outcomes.
+    fn part(&self, current: &Records, next: Next, bytes_max: usize) -> (Part, Option<Next>) {
+        match next {
+            Next::Head => (Part::Head(self.head), Some(Next::LeaseAfter(None))),
+            Next::LeaseAfter(last) => match self.leases.range(after(last)).next() {
+                Some((&id, lease)) => {
+                    (Part::Lease(id, Box::new(lease.clone())), Some(Next::LeaseAfter(Some(id))))
+                }
+                None => self.unbilled_from(0, bytes_max),
+            },
+            Next::UnbilledFrom(first) => self.unbilled_from(first, bytes_max),
+            Next::TombstonesFrom(first) => {
+                let mut rest = self.tombstones(&current.tombstones, first);
+                let taken = rest.by_ref().take(bytes_max.div_ceil(TOMBSTONE_BYTES)).collect();
+                let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
+                (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
+            }
+            Next::RecordsAfter(last) => records_of(self.records(current, after(last)), bytes_max),
+            Next::LogFrom(key, start) => {
+                let log = self
+                    .records(current, (Bound::Included(key), Bound::Included(key)))
+                    .next()
+                    .map(|(_, log)| log);
+                let (bytes, next) = piece_of_log(key, log.unwrap_or_default(), start, bytes_max);
+                (Part::Log(key, bytes), Some(next))
+            }
+        }
+    }
+
+    fn unbilled_from(&self, first: usize, bytes_max: usize) -> (Part, Option<Next>) {
+        let count = bytes_max.div_ceil(RECORD_BYTES as usize);
+        let taken = Vec::from_iter(self.unbilled.iter().skip(first).take(count).cloned());
+        let next = match taken.len() == count {
+            true => Next::UnbilledFrom(first + count),
+            false => Next::TombstonesFrom(Name::default()),
+        };
+        (Part::Unbilled(taken), Some(next))
+    }
+}
+
 fn after<T>(last: Option<T>) -> (Bound<T>, Bound<T>) {
     (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
 }
 
+fn records_of<'a>(
+    records: impl Iterator<Item = (&'a Record, &'a [u8])>,
+    mut left: usize,
+) -> (Part, Option<Next>) {
+    let mut taken = Vec::new();
+    for (record, log) in records {
+        let (log, next) = piece_of_log(record.key, log, 0, left);
+        left = left.saturating_sub(RECORD_BYTES as usize + log.len());
+        taken.push((record.without_log(), log));
+        if left == 0 {
+            return (Part::Records(taken), Some(next));
+        }
+    }
+    (Part::Records(taken), None)
+}
+
 /// Returns bytes of a record's log, and what comes after them.
-fn piece_of_log(record: Option<&Record>, start: usize, count: usize) -> (LogBytes, Option<Next>) {
-    let rest = record.and_then(|it| it.answer.as_ref()?.log.get(start..)).unwrap_or_default();
-    let next = record.map(|it| match rest.len() > count {
-        true => Next::LogFrom(it.key, start + count),
-        false => Next::RecordsAfter(Some(it.key)),
-    });
+fn piece_of_log(key: RequestKey, log: &[u8], start: usize, count: usize) -> (ByteVec, Next) {
+    let rest = log.get(start..).unwrap_or_default();
+    let next = match rest.len() > count {
+        true => Next::LogFrom(key, start + count),
+        false => Next::RecordsAfter(Some(key)),
+    };
     (rest[..rest.len().min(count)].to_vec().into(), next)
 }

@@ -9,6 +9,7 @@
 //! | [`records`] | finding a [`record`], and forgetting it |
 //! | [`room`] | who may use how much memory |
 //! | [`tombstones`] | the answers that have gone in the last hour |
+//! | [`views`] | the table as it was, while it is copied |
 //! | [`copy`] | snapshots |
 //!
 //! Applying an entry never panics, whatever it holds, since it would do so again at every replay.
@@ -27,6 +28,7 @@ mod records;
 mod room;
 mod sabotage;
 mod tombstones;
+mod views;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;

@@ -32,6 +32,9 @@ pub(super) struct Record {
     /// It is unlogged, and its maker has said that its stream has ended.
     #[n(7)]
     pub(super) is_ended_by_maker: bool,
+    /// So many [views](super::views) had begun when it last changed.
+    #[cbor(skip)]
+    pub(super) views_begun: u32,
 }
 
 /// A gateway with a connection for the ID.
@@ -59,7 +62,12 @@ impl Record {
             is_cancelled: false,
             unanswered: 0,
             is_ended_by_maker: false,
+            views_begun: 0,
         }
+    }
+
+    pub(super) fn log(&self) -> &[u8] {
+        self.answer.as_ref().map_or(&[], |it| &it.log)
     }
 
     pub(super) fn without_log(&self) -> Self {

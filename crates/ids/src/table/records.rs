@@ -7,6 +7,7 @@
 //! A record with no answer, or a cancelled one, goes after its minute and leaves nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::num::NonZeroU32;
 use std::ops::RangeBounds;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use super::Settings;
 use super::record::Record;
 use super::room::{Charge, RECORD_BYTES, Room};
 use super::tombstones::Tombstones;
+use super::views::Views;
 use crate::MEMORY;
 
 /// Records lie in pages, so that growth never moves them all.
@@ -88,6 +90,7 @@ pub(super) struct Records {
     idle: [BTreeSet<(Duration, RequestKey)>; Kind::ALL.len()],
     pub(super) tombstones: Tombstones,
     pub(super) room: Room,
+    pub(super) views: Views,
 }
 
 /// Finding.
@@ -114,9 +117,19 @@ impl Records {
         prefetch(&self.pages[page][index]);
     }
 
-    /// For a change that alters neither its charge nor when it goes. Any other needs [`Self::update`].
+    /// For a change that at most adds to its log, and alters neither its charge nor when it goes. Any other
+    /// needs [`Self::update`].
     pub(super) fn at_mut(&mut self, place: Place) -> &mut Record {
-        self.cell(place).as_mut().expect("a place goes with its record")
+        let (record, views) = self.with_views(place);
+        if mem::replace(&mut record.views_begun, views.begun) != views.begun {
+            views.before_change(record);
+        }
+        record
+    }
+
+    fn with_views(&mut self, place: Place) -> (&mut Record, &mut Views) {
+        let (page, index) = place.page_and_index();
+        (self.pages[page][index].as_mut().expect("a place goes with its record"), &mut self.views)
     }
 
     fn cell(&mut self, place: Place) -> &mut Option<Record> {
@@ -147,6 +160,7 @@ impl Records {
         }
         let place = self.free.pop().expect("a page has just been added");
         let footprint = Footprint::of(&record);
+        self.views.before_insert(record.key);
         self.places.insert(record.key, place);
         *self.cell(place) = Some(record);
         self.reindex(place, Footprint::default(), footprint);
@@ -155,7 +169,8 @@ impl Records {
 
     /// Changes a record, and removes it if that leaves nothing to know.
     pub(super) fn update(&mut self, now: Duration, place: Place, change: impl FnOnce(&mut Record)) {
-        let record = self.at_mut(place);
+        let (record, views) = self.with_views(place);
+        views.before_any_change(record);
         let before = Footprint::of(record);
         change(record);
         let after = Footprint::of(record);
@@ -184,14 +199,16 @@ impl Records {
         let record = self.at(place);
         if let Some(answer) = record.begun() {
             let (name, payer) = ((record.key, answer.body), record.tenant.into());
-            self.tombstones.add(now, name, payer, &mut self.room);
+            self.tombstones.add(now, name, payer, (&mut self.room, &mut self.views));
         }
     }
 
     fn remove(&mut self, now: Duration, place: Place) {
         self.bury(now, place);
         self.reindex(place, Footprint::of(self.at(place)), Footprint::default());
-        let key = self.at(place).key;
+        let (record, views) = self.with_views(place);
+        views.before_any_change(record);
+        let key = record.key;
         self.places.remove(&key);
         *self.cell(place) = None;
         self.free.push(place);
@@ -206,7 +223,7 @@ impl Records {
 
     /// Forgets what has had its time, now that table time has moved on from `earlier`.
     pub(super) fn expire(&mut self, earlier: Duration, now: Duration, settings: Settings) {
-        self.tombstones.sweep(earlier, now, &mut self.room);
+        self.tombstones.sweep(earlier, now, (&mut self.room, &mut self.views));
         for kind in Kind::ALL {
             let kept_for = match kind {
                 Kind::NoAnswer => Duration::ZERO,

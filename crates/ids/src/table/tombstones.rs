@@ -8,6 +8,7 @@ use baton_protocol::{BodyDigest, RequestKey};
 use minicbor::{Decode, Encode};
 
 use super::room::{Charge, Payer, Room};
+use super::views::Views;
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -52,6 +53,9 @@ impl Tombstone {
     }
 }
 
+/// The parts of the table that must hear of each change.
+type Watchers<'a> = (&'a mut Room, &'a mut Views);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tombstones(BTreeMap<Name, Tombstone>);
 
@@ -69,26 +73,28 @@ impl Tombstones {
         now: Duration,
         (key, body): (RequestKey, BodyDigest),
         payer: Payer,
-        room: &mut Room,
+        watchers: Watchers,
     ) {
         let last_second = u32::try_from((now + LIFETIME).as_secs()).unwrap_or(u32::MAX);
-        self.insert(Name::of(key, body), Tombstone { last_second, payer }, room);
+        self.insert(Name::of(key, body), Tombstone { last_second, payer }, watchers);
     }
 
-    pub(super) fn insert(&mut self, name: Name, tombstone: Tombstone, room: &mut Room) {
+    pub(super) fn insert(&mut self, name: Name, tombstone: Tombstone, (room, views): Watchers) {
         room.replace(tombstone.payer, Charge::default(), CHARGE);
-        if let Some(earlier) = self.0.insert(name, tombstone) {
+        let earlier = self.0.insert(name, tombstone);
+        views.note_replaced(name, earlier);
+        if let Some(earlier) = earlier {
             room.replace(earlier.payer, CHARGE, Charge::default());
         }
     }
 
     /// Removes those of all the bodies and choices of that ID.
-    pub(super) fn remove_family(&mut self, key: RequestKey, room: &mut Room) {
-        self.remove(Name::of_families(key.family(), key.family()), |_| true, room);
+    pub(super) fn remove_family(&mut self, key: RequestKey, watchers: Watchers) {
+        self.remove(Name::of_families(key.family(), key.family()), |_| true, watchers);
     }
 
     /// Removes what is over from the parts that have fallen due since `earlier`.
-    pub(super) fn sweep(&mut self, earlier: Duration, now: Duration, room: &mut Room) {
+    pub(super) fn sweep(&mut self, earlier: Duration, now: Duration, (room, views): Watchers) {
         let (mut from, to, parts) = (earlier.as_millis(), now.as_millis(), 1 << PART_BITS);
         from = from.max(to.saturating_sub(parts));
         while from < to {
@@ -97,7 +103,7 @@ impl Tombstones {
             self.remove(
                 Name::of_families(first, after.wrapping_sub(1)),
                 |it| it.is_over(now),
-                room,
+                (room, views),
             );
             from = end;
         }
@@ -107,9 +113,10 @@ impl Tombstones {
         &mut self,
         names: RangeInclusive<Name>,
         goes: impl Fn(Tombstone) -> bool,
-        room: &mut Room,
+        (room, views): Watchers,
     ) {
-        for (_, gone) in self.0.extract_if(names, |_, it| goes(*it)) {
+        for (name, gone) in self.0.extract_if(names, |_, it| goes(*it)) {
+            views.note_replaced(name, Some(gone));
             room.replace(gone.payer, CHARGE, Charge::default());
         }
     }

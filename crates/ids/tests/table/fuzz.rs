@@ -1,8 +1,9 @@
 //! No entry makes the table panic, since it would do so again at every replay.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_ids::{Entry, Output};
+use baton_ids::{Cursor, Entry, Output, Settings};
 use baton_protocol::table::{
     Append, Batch, Call, Command, Extras, Hint, Id, Open, Order, Proposal, Read, Reply, Slot,
     StreamId,
@@ -115,28 +116,62 @@ fn read_anywhere(draws: &mut Draws, log: &mut Log) {
     assert!(matches!(reply, Some(Output::Reply(_, Reply::Read(it))) if it[0].summary == summary));
 }
 
+/// Applies an entry of any kind, and lets time pass.
+fn apply_any(draws: &mut Draws, log: &mut Log, usual: Settings) {
+    let gateway = draws.one_of(&[1, 2, 3]);
+    let commands = [draws.command(gateway, log), draws.odd_command(log)];
+    let command = draws.one_of(&commands);
+    match draws.below(200) {
+        0 => log.pass(draws.time()),
+        1 => log.settings.lease = draws.time(),
+        2..4 => log.settings.keep_answers = draws.time(),
+        4..8 => log.settings.room_bytes = draws.number(),
+        8..20 => log.settings = usual,
+        20..24 => log.apply(Duration::ZERO, vec![draws.odd_proposal(log)]),
+        24..28 => apply_damaged(draws, log, command),
+        28..40 => read_anywhere(draws, log),
+        _ => _ = log.run(gateway, command),
+    }
+    log.pass(seconds(draws.elapsed()));
+}
+
+#[test]
+fn a_view_gives_the_table_as_it_was_whatever_is_applied_between_its_pieces() {
+    for seed in 0..3000 {
+        let (mut draws, mut log) = (Draws(seed << 32), Log::lasting());
+        let (settings, bytes_max) = (log.settings, draws.one_of(&[30, 500]));
+        // For each reader: the chunks that it has yet to get, and where those begin.
+        let mut readers: [Option<(VecDeque<Vec<u8>>, Cursor)>; 2] = [None, None];
+        for _ in 0..200 {
+            apply_any(&mut draws, &mut log, settings);
+            let reader = draws.below(4);
+            let Some(reading) = readers.get_mut(reader) else { continue };
+            let (expected, cursor) = reading.get_or_insert_with(|| {
+                log.table.begin_view(reader);
+                (log.chunks_of(bytes_max).into(), Cursor::default())
+            });
+            let (chunks, next) = log.table.chunks(reader, *cursor, bytes_max).unwrap();
+            assert!(
+                expected.iter().zip(&chunks).all(|(one, other)| *one == **other),
+                "seed {seed}"
+            );
+            // Or else the piece is lost, and is asked for again.
+            if draws.below(4) > 0 {
+                expected.drain(..chunks.len());
+                assert_eq!(expected.is_empty(), next.is_none(), "seed {seed}");
+                next.into_iter().for_each(|it| *cursor = it);
+                reading.take_if(|_| next.is_none());
+            }
+        }
+    }
+}
+
 #[test]
 fn no_entry_makes_the_table_panic_or_leak_its_room() {
     for seed in 0..3000 {
         let (mut draws, mut log) = (Draws(seed << 32), Log::lasting());
         let settings = log.settings;
-        for _ in 0..150 {
-            let gateway = draws.one_of(&[1, 2, 3]);
-            let commands = [draws.command(gateway, &log), draws.odd_command(&log)];
-            let command = draws.one_of(&commands);
-            match draws.below(200) {
-                0 => log.pass(draws.time()),
-                1 => log.settings.lease = draws.time(),
-                2..4 => log.settings.keep_answers = draws.time(),
-                4..8 => log.settings.room_bytes = draws.number(),
-                8..20 => log.settings = settings,
-                20..24 => log.apply(Duration::ZERO, vec![draws.odd_proposal(&log)]),
-                24..28 => apply_damaged(&mut draws, &mut log, command),
-                28..40 => read_anywhere(&mut draws, &mut log),
-                _ => _ = log.run(gateway, command),
-            }
-            log.pass(seconds(draws.elapsed()));
-        }
+        (0..150).for_each(|_| apply_any(&mut draws, &mut log, settings));
         let copy = log.copy_by(draws.one_of(&[100, 10_000]));
         assert_eq!(
             (copy.table.status(), copy.chunks()),

@@ -155,10 +155,11 @@ impl Log {
     }
 
     pub fn chunks_of(&self, bytes_max: usize) -> Vec<Vec<u8>> {
+        let mut table = self.table.clone();
+        table.begin_view(0);
         let (mut chunks, mut cursor) = (Vec::new(), Some(Cursor::default()));
-        while let Some(at) = cursor {
-            let (chunk, next) = self.table.chunk(at, bytes_max);
-            chunks.push(minicbor::to_vec(chunk).unwrap());
+        while let Some((piece, next)) = cursor.map(|at| table.chunks(0, at, bytes_max).unwrap()) {
+            chunks.extend(piece.into_iter().map(Vec::from));
             cursor = next;
         }
         chunks

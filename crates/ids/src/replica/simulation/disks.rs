@@ -1,6 +1,7 @@
 //! Slow, hung and small disks, compaction, and a crash at each write.
 
-use baton_protocol::table::{Append, Appends, Command, Id, Open, Outcome, Reply, Slot};
+use baton_protocol::table::{Append, Appends, Batch, Call, Command, Id, LeaseId, Lessee, Open};
+use baton_protocol::table::{Outcome, Proposal, Reply, Slot};
 use baton_protocol::{BodyDigest, Tenant};
 
 use super::{Conditions, GATEWAY, NEVER, TABLE, World, calls_with, ms};
@@ -132,7 +133,52 @@ fn compaction_bounds_every_disk_and_pauses_no_leader() {
             assert!(overview.log_bytes < 2 * overview.snapshot_bytes);
         }
         assert_eq!(world.leader(), Some(leader));
+        assert_eq!(world.counts.later_pieces, 0, "a snapshot has crossed the network");
     }
+}
+
+#[test]
+fn a_leader_that_is_far_behind_its_own_log_hands_over() {
+    let mut world = World::idle(Conditions::of(3), 0);
+    (0..3_000).for_each(|name| _ = world.execute(100, answer(name, &[1; 16 << 10])));
+    let [leader, late, other] = world.leader_first();
+    // One follower alone gets the last entries, and restarts as the leader goes. Its thread is slow.
+    world.cuts = vec![(leader, other)];
+    world.execute(35, answer(3_000, &[1; 4]));
+    world.machines[leader].runs_at = NEVER;
+    world.kill(late, 0);
+    for _ in 0..100 {
+        world.machines[late].runs_at = world.now + 9;
+        world.run(9);
+    }
+    assert!(world.replica(late).member.as_ref().unwrap().has_work());
+    assert_eq!(world.leader(), Some(other));
+}
+
+#[test]
+fn slow_syncs_do_not_cap_the_rate_of_commands() {
+    let mut world = World::idle(Conditions::of(3), 0);
+    world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(30));
+    world.run(1_000);
+    let [leader] = world.leader_first();
+    // 120 gateways send a thousand commands a second each.
+    let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
+    let leases = || (10..130).map(LeaseId::new);
+    let propose = |world: &mut World, proposal| {
+        world.replica_mut(leader).handle_call(GATEWAY.0, Call::Propose(TABLE, proposal));
+    };
+    leases()
+        .for_each(|lease| propose(&mut world, Proposal::Acquire { lease, lessee: lessee.clone() }));
+    for first in (0..2_000).step_by(10) {
+        let close = Command::Close { slot: Slot(0), was_admitted: false };
+        for lease in leases() {
+            let commands = vec![close.clone(); 10];
+            let batch = Batch { lease, acknowledged: first, first, commands, sent_at: None };
+            propose(&mut world, Proposal::Batch(batch));
+        }
+        world.run(10);
+    }
+    world.execute(120, answer(0, &[1; 4]));
 }
 
 #[test]

@@ -115,7 +115,7 @@ fn a_copy_ends_on_a_slow_link() {
 }
 
 #[test]
-fn a_donor_that_holds_its_table_still_does_not_compact_its_own_log() {
+fn a_donor_that_compacts_its_own_log_writes_little_of_it_again() {
     let mut conditions = Conditions::of(3);
     conditions.settings.compact_after_bytes = 4 << 10;
     conditions.settings.purge_within = std::time::Duration::from_secs(2);
@@ -132,6 +132,19 @@ fn a_donor_that_holds_its_table_still_does_not_compact_its_own_log() {
         }
     }
     assert!(!world.is_ready(taker));
+}
+
+#[test]
+fn a_donor_applies_each_entry_while_it_gives_a_copy() {
+    let mut world = World::of(3);
+    let taker = world.begin_slow_copy(60);
+    for _ in 0..5_000 {
+        world.step();
+        for member in world.running().flat_map(|it| &it.member) {
+            assert_eq!(member.applied(), member.consensus.committed());
+        }
+    }
+    assert!(world.replica(taker).taking.copying().is_some());
 }
 
 #[test]
