@@ -13,4 +13,4 @@ at the same old entry each time. A leader now asks only those that have applied 
 
 **A third case** came from a run at full load. A follower that held its table still for the leader also compacted its own log at that entry, and so wrote all later ones again: 14 GB in 26 s. It now waits.
 
-**The tests.** `a_small_disk_that_has_hung_is_not_filled_by_what_it_has_missed`, `a_donor_that_holds_its_table_still_does_not_compact_its_own_log`, and seeds 4,000,088,041,682, 4,000,088,050,106 and 4,000,088,069,732.
+**The tests.** `a_small_disk_that_has_hung_is_not_filled_by_what_it_has_missed`, `a_donor_that_compacts_its_own_log_writes_little_of_it_again`, and seeds 4,000,088,041,682, 4,000,088,050,106 and 4,000,088,069,732.

@@ -8,14 +8,12 @@ use baton_protocol::table::{Call, Command, Id, TableTime};
 
 use super::lease::Stage;
 use super::output::{CancelId, Error, Event};
+use super::pauses::UNREAD_MAX;
 use super::shard::{Purpose, ShardClient};
 use super::waits::{Question, Wait};
 
 /// Word of a cancel is news for so long, and is about no request that came so much later.
 const HINT_LIFETIME: Duration = Duration::from_secs(3);
-
-/// The ID of a cancel that has waited for so long may be in use again.
-const UNREAD_MAX: Duration = Duration::from_secs(60);
 
 /// Its own cancels.
 impl ShardClient {
@@ -37,9 +35,15 @@ impl ShardClient {
         }
     }
 
-    pub(super) fn cancel_unless_old(&mut self, now: Duration, cancel: CancelId, id: Id) {
+    pub(super) fn cancel_unless_old(
+        &mut self,
+        now: Duration,
+        cancel: CancelId,
+        id: Id,
+        age_max: Option<Duration>,
+    ) {
         self.observe(now);
-        let age = self.unread_for(now);
+        let age = self.pauses.unread_for(now, age_max);
         if age < UNREAD_MAX {
             return self.cancel(now, cancel, id);
         }
@@ -49,15 +53,21 @@ impl ShardClient {
         self.events.push(Event::CancelDone { id: cancel, result, took });
     }
 
-    pub(super) fn cancel_unanswered(&mut self, now: Duration, cancel: CancelId, id: Id) {
+    pub(super) fn cancel_unanswered(
+        &mut self,
+        now: Duration,
+        cancel: CancelId,
+        id: Id,
+        age_max: Option<Duration>,
+    ) {
         self.observe(now);
-        let age = self.unread_for(now);
+        let age = self.pauses.unread_for(now, age_max);
         if (HINT_LIFETIME..UNREAD_MAX).contains(&age) && self.is_answering(now) {
             self.cancel_here(now, id);
             self.pass_on_cancel(now, id, age);
             self.tell_of_cancel(now, id, Some(age));
         } else {
-            self.cancel_unless_old(now, cancel, id);
+            self.cancel_unless_old(now, cancel, id, age_max);
             self.answered(now, cancel, false);
         }
     }
@@ -69,10 +79,6 @@ impl ShardClient {
             self.barred.insert(now, id.key);
             self.tell_of_cancel(now, id, None);
         }
-    }
-
-    fn unread_for(&self, now: Duration) -> Duration {
-        self.pauses.unread_since().map_or(Duration::ZERO, |at| now.saturating_sub(at))
     }
 
     /// Gives the table a cancel that no client waits for.

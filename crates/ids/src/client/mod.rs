@@ -287,15 +287,27 @@ impl Client {
         self.shard_mut(id.key).cancel(now, cancel, id);
     }
 
-    /// As [`Self::cancel`], for one that may have lain in its socket while this process was paused. After
-    /// a long pause it fails, and ends only a request that is older than that pause.
-    pub fn cancel_unless_old(&mut self, now: Duration, cancel: CancelId, id: Id) {
-        self.shard_mut(id.key).cancel_unless_old(now, cancel, id);
+    /// As [`Self::cancel`], for one that may have lain in its socket while this process was paused, and at
+    /// most for `age_max`. After a long pause it fails, and ends only a request that is older than that pause.
+    pub fn cancel_unless_old(
+        &mut self,
+        now: Duration,
+        cancel: CancelId,
+        id: Id,
+        age_max: Option<Duration>,
+    ) {
+        self.shard_mut(id.key).cancel_unless_old(now, cancel, id, age_max);
     }
 
     /// The same, for one that will get no answer. With no 200 to count from, its minute may begin with the pause.
-    pub fn cancel_unanswered(&mut self, now: Duration, cancel: CancelId, id: Id) {
-        self.shard_mut(id.key).cancel_unanswered(now, cancel, id);
+    pub fn cancel_unanswered(
+        &mut self,
+        now: Duration,
+        cancel: CancelId,
+        id: Id,
+        age_max: Option<Duration>,
+    ) {
+        self.shard_mut(id.key).cancel_unanswered(now, cancel, id, age_max);
     }
 
     /// Notes that the cancel's answer has been written, or never will be. If it `was_late`, the ID's

@@ -11,7 +11,7 @@ impl Fleet {
     fn cancel_a(&mut self, gateway: usize) -> Result<(), Error> {
         let now = self.now;
         let number = CancelId(now.as_millis() as u64);
-        self.client(gateway).cancel_unless_old(now, number, id("a"));
+        self.client(gateway).cancel_unless_old(now, number, id("a"), None);
         let Some(Event::CancelDone { result, .. }) = self.events_after(gateway, ms(150)).pop()
         else {
             panic!("the cancel had no answer");
@@ -127,10 +127,25 @@ fn a_cancel_that_is_read_after_a_long_pause_ends_only_a_request_from_before_it()
 }
 
 #[test]
+fn so_does_one_that_a_starved_gateway_reads_long_after_that_pause() {
+    for (age_max, is_ended) in [(110, false), (3, true)] {
+        let mut fleet = Fleet::waking_after(101);
+        fleet.serve(1, id("a"));
+        fleet.pass(seconds(2));
+        // It is paused again, briefly.
+        fleet.pass_by(seconds(1), seconds(1));
+        fleet.pass(seconds(2));
+        let now = fleet.now;
+        fleet.client(0).cancel_unanswered(now, CancelId(1), id("a"), Some(seconds(age_max)));
+        assert_eq!(fleet.events_after(1, seconds(1)).len(), usize::from(is_ended));
+    }
+}
+
+#[test]
 fn a_cancel_that_was_given_up_in_a_shorter_pause_has_the_rest_of_its_minute() {
     let mut fleet = Fleet::waking_after(40);
     let now = fleet.now;
-    fleet.client(0).cancel_unanswered(now, CancelId(1), id("a"));
+    fleet.client(0).cancel_unanswered(now, CancelId(1), id("a"), None);
     fleet.assert_barred_for(20);
 }
 
@@ -259,7 +274,7 @@ mod known_issues {
         fleet.start(0);
         fleet.gateways[0].state = State::Delayed;
         let now = fleet.now;
-        fleet.client(0).cancel_unless_old(now, CancelId(1), id("a"));
+        fleet.client(0).cancel_unless_old(now, CancelId(1), id("a"), None);
         fleet.pass(seconds(62));
         fleet.assert_a_new_request_is_unharmed();
     }

@@ -37,11 +37,15 @@ impl Cancel {
         Self { tenant, id, age_max: Duration::MAX, gateway: Some(gateway) }
     }
 
+    fn age_unless_under(&self, new_for: Duration) -> Option<Duration> {
+        Some(self.age_max).filter(|&it| it >= new_for)
+    }
+
     pub(super) async fn respond(mut self, connection: &Connection) -> Result<Response, Error> {
         let deadline = Instant::now() + WRITE_DELAY_MAX;
         let gateway = self.gateway.take().expect("it is made once");
         let confirmation =
-            gateway.cancel(Id::new(self.tenant, &self.id), self.age_max < NEW_FOR).await?;
+            gateway.cancel(Id::new(self.tenant, &self.id), self.age_unless_under(NEW_FOR)).await?;
         connection.socket.if_written_after(deadline.into_std(), move || confirmation.end_late());
         Ok(json(json!({"id": self.id, "cancelled": true}).to_string()))
     }
@@ -52,7 +56,7 @@ impl Drop for Cancel {
         if let Some(gateway) = &self.gateway {
             gateway.cancel_unanswered(
                 Id::new(self.tenant, &self.id),
-                self.age_max < UNANSWERED_NEW_FOR,
+                self.age_unless_under(UNANSWERED_NEW_FOR),
             );
         }
     }
@@ -121,7 +125,7 @@ mod tests {
     /// And waits until the table has whatever that has sent, by cancelling another ID after it.
     async fn run_what_is_spawned(api: &Api) {
         yield_now().await;
-        while api.gateway.cancel(Id::new(Tenant([1; 16]), "another"), true).await.is_err() {}
+        while api.gateway.cancel(Id::new(Tenant([1; 16]), "another"), None).await.is_err() {}
     }
 
     /// Pauses its thread at the write that holds a cancel's 200: after its first byte, or after all of it.

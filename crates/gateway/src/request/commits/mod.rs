@@ -14,6 +14,7 @@
 //! has said and the time, and [`super::table`] carries out its [`Step`]s. Lengths count positions, of which
 //! an ending takes one.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 /// A stream waits this long for the table, whatever the cause. It can then be resumed.
@@ -43,11 +44,16 @@ const READ_TIMEOUT: Duration = Duration::from_millis(150);
 
 const ROOM_BACKOFF: Duration = Duration::from_millis(250);
 
+/// The commit of one token in this many is timed, beginning with the first.
+const TOKENS_PER_SAMPLE: u32 = 16;
+
 /// `R` names a run.
 pub(super) struct Commits<R> {
     role: Role<R>,
     /// So much of this gateway's log is committed.
     length: u32,
+    /// The length after the append that is being timed.
+    timed: Option<NonZeroU32>,
     /// Since when the table has owed it a commit or a read.
     waiting_since: Duration,
     /// What only a change of role or a read needs, out of the way of the tokens.
@@ -90,6 +96,8 @@ struct View {
     lacks_room: bool,
     read_at: Duration,
     next_read_at: Duration,
+    /// When the append that is being timed was made.
+    timed_since: Duration,
 }
 
 /// What an open or a read says of the log.
@@ -124,9 +132,10 @@ impl<R: Copy + PartialEq> Commits<R> {
             lacks_room: false,
             read_at: Duration::ZERO,
             next_read_at: Duration::ZERO,
+            timed_since: Duration::ZERO,
         });
         let role = if is_logged { Role::Opening } else { Role::Unlogged };
-        Self { role, length: 0, waiting_since: now, view }
+        Self { role, length: 0, timed: None, waiting_since: now, view }
     }
 
     /// So much of the log may be delivered.
@@ -254,6 +263,7 @@ impl<R: Copy + PartialEq> Commits<R> {
     /// That run is to go on from what is committed.
     pub(super) fn begin(&mut self, now: Duration, run: R) {
         self.role = Role::Writing { run, appended: self.length, has_won: false };
+        self.timed = None;
         self.view.raced_since = (self.length > 0).then_some(now);
         self.view.next_read_at = now + self.view.writers_read_interval(now);
     }
@@ -271,21 +281,30 @@ impl<R: Copy + PartialEq> Commits<R> {
         if from == self.length {
             self.waiting_since = now;
         }
+        if from.next_multiple_of(TOKENS_PER_SAMPLE) < *appended && self.timed.is_none() {
+            (self.timed, self.view.timed_since) = (NonZeroU32::new(*appended), now);
+        }
         (from < *appended).then_some((*run, from as usize))
     }
 
-    /// That run has committed the log up to there. Returns how long that took. An earlier run's tokens
-    /// may have been dropped since, so its outcome says nothing of this log.
+    /// That run has committed the log up to there. False if it is an earlier one, whose tokens may have been
+    /// dropped since, so that its outcome says nothing of this log.
     #[inline]
-    pub(super) fn committed(&mut self, now: Duration, run: R, length: usize) -> Option<Duration> {
-        let Role::Writing { run: own, has_won, .. } = &mut self.role else { return None };
+    pub(super) fn committed(&mut self, now: Duration, run: R, length: usize) -> bool {
+        let Role::Writing { run: own, has_won, .. } = &mut self.role else { return false };
         if *own != run {
-            return None;
+            return false;
         } else if !std::mem::replace(has_won, true) {
             (self.view.raced_since, self.view.lacks_room) = (None, false);
         }
-        self.length = length as u32;
-        Some(now - std::mem::replace(&mut self.waiting_since, now))
+        (self.length, self.waiting_since) = (length as u32, now);
+        true
+    }
+
+    /// How long the append that is being timed has taken, once it is committed.
+    #[inline]
+    pub(super) fn take_commit_time(&mut self, now: Duration) -> Option<Duration> {
+        self.timed.take_if(|it| it.get() <= self.length).map(|_| now - self.view.timed_since)
     }
 
     /// Another gateway has taken its stream, and either's append may yet win. It watches the log, and

@@ -45,11 +45,11 @@ impl Request {
 fn only_what_its_own_run_has_committed_may_be_delivered() {
     let Request { mut commits, now } = Request::writing();
     assert_eq!(commits.deliverable(), 0);
-    assert!(commits.committed(now, 1, 1).is_some());
+    assert!(commits.committed(now, 1, 1));
     commits.lose(now);
     commits.begin(now, 2);
     assert_eq!(commits.append(now, 3), Some((2, 1)));
-    assert!(commits.committed(now, 1, 3).is_none());
+    assert!(!commits.committed(now, 1, 3));
     assert_eq!(commits.deliverable(), 1);
 }
 
@@ -128,7 +128,7 @@ fn a_writer_that_is_owed_nothing_learns_by_reading_that_another_has_gone_on() {
 fn a_writer_whose_stream_is_taken_keeps_its_run_and_watches_the_log() {
     let mut it = Request::writing();
     assert_eq!(it.commits.give_way(it.now), it.now + STALL_MIN);
-    assert!(it.commits.committed(it.now, 1, 3).is_some());
+    assert!(it.commits.committed(it.now, 1, 3));
     for _ in 0..3 {
         assert_eq!(it.commits.step(it.now, false), Step::Read);
         it.commits.saw(it.now, Sight { length: 3, has_writer: false }, true);
@@ -174,16 +174,16 @@ fn an_unlogged_answer_waits_for_nothing() {
     assert!(commits.is_writing() && commits.deliverable() >= 3);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "it was timed from the commit before")]
-    fn a_commit_is_timed_from_its_own_append() {
-        let mut commits = Request::writing().commits;
-        commits.append(TICK, 4);
-        assert_eq!(commits.committed(5 * TICK, 1, 3), Some(5 * TICK));
-        let took = commits.committed(6 * TICK, 1, 4);
-        assert_eq!(took, Some(5 * TICK), "it was timed from the commit before");
+#[test]
+fn a_commit_is_timed_from_its_own_append() {
+    // Each token is committed five ticks after its append, and so one tick after the token before.
+    let (mut commits, mut times) = (Request::writing().commits, Vec::new());
+    for tick in 1..60 {
+        commits.append(tick * TICK, 3 + tick as usize);
+        if tick >= 5 {
+            commits.committed(tick * TICK, 1, tick as usize - 2);
+            times.extend(commits.take_commit_time(tick * TICK));
+        }
     }
+    assert_eq!(times, [5 * TICK; 4]);
 }
