@@ -11,13 +11,16 @@ use minicbor::{Decode, Encode};
 /// A release that changes the effect of any entry, or adds a command or a field, raises this and keeps
 /// the old rules for entries that name them. Its leader may name the new rules only while every
 /// replica knows them, and its gateways may send a new command only to such a leader.
-pub(crate) const RULES: u32 = 2;
+pub(crate) const RULES: u32 = 3;
 
 /// From these rules on, no tenant can take the last of the [room](super::room), and the disks limit the oldest log.
 const RULES_WITH_RESERVES: u32 = 2;
 
 /// From these on, an answer may begin with its prompt's scores.
 const RULES_WITH_SCORES: u32 = 2;
+
+/// From these on, an answer that is taken up again has its reservation again.
+const RULES_WITH_RENEWED_RESERVATIONS: u32 = 3;
 
 /// The earliest that a disk can hold.
 pub(crate) const FIRST_RULES: u32 = 1;
@@ -103,6 +106,10 @@ impl Settings {
 
     pub(super) fn has_scores(&self) -> bool {
         self.rules >= RULES_WITH_SCORES
+    }
+
+    pub(super) fn renews_reservations(&self) -> bool {
+        self.rules >= RULES_WITH_RENEWED_RESERVATIONS
     }
 
     pub(super) fn has_reserves(&self) -> bool {

@@ -14,6 +14,10 @@ use super::{RuleMistake, Table};
 /// A new answer reserves room for at most so many tokens. A longer one asks for more as it grows.
 const RESERVED_TOKENS_MAX: u32 = 4096;
 
+fn reservation(open: Open) -> u64 {
+    u64::from(open.tokens_max.min(RESERVED_TOKENS_MAX)) * TOKEN_BYTES as u64
+}
+
 impl Table {
     pub(super) fn open(&mut self, lease: LeaseId, open: Open, waited: Duration) -> Outcome {
         let (now, Open { slot, id, body, is_new, .. }) = (self.head.now, open);
@@ -41,19 +45,30 @@ impl Table {
         }
     }
 
-    /// Opens an ID whose answer has this body.
+    /// Opens an ID whose answer has this body. If that was left unfinished, it reserves again where it can.
     fn join(&mut self, lease: LeaseId, open: Open) -> Outcome {
         let place = self.hold(lease, open, |record| {
             let is_another = !record.is_held_with_body_by(lease, open.slot);
             record.answer.iter_mut().for_each(|it| it.is_shared |= is_another);
             record.hold(lease, open.slot, true);
         });
+        let (now, settings, records) = (self.head.now, self.head.settings, &mut self.records);
+        let unfinished = records.at(place).begun().filter(|it| it.finish.is_none());
+        let lacking = unfinished.map_or(0, |it| reservation(open).saturating_sub(it.room));
+        if lacking > 0 && settings.renews_reservations() {
+            records.make_room(now, lacking, settings);
+            if records.room.admits_growth(open.id.tenant.into(), lacking, settings) {
+                records.update(now, place, |it| {
+                    it.answer.iter_mut().for_each(|it| it.room += lacking)
+                });
+            }
+        }
         self.opened(place)
     }
 
     /// Opens an ID that has no answer, or one of another body.
     fn begin(&mut self, lease: LeaseId, open: Open, body: BodyDigest, waited: Duration) -> Outcome {
-        let (now, Open { slot, id, tokens_max, .. }) = (self.head.now, open);
+        let (now, Open { slot, id, .. }) = (self.head.now, open);
         if self.has_expired(open, body) {
             return Outcome::Expired;
         }
@@ -65,7 +80,7 @@ impl Table {
             self.hold(lease, open, |it| it.hold(lease, slot, false));
             return if may_be_freed { Outcome::Waiting } else { Outcome::Conflict };
         }
-        let room = u64::from(tokens_max.min(RESERVED_TOKENS_MAX)) * TOKEN_BYTES as u64;
+        let room = reservation(open);
         if !self.admits(open, RECORD_BYTES + room) {
             return Outcome::Full;
         }

@@ -111,6 +111,22 @@ fn an_answer_that_has_ended_or_been_left_gives_its_reservation_back() {
 }
 
 #[test]
+fn a_resumed_answer_has_its_reservation_again_before_other_logs_fill_the_table() {
+    let (mut log, [old, resumed]) = (small(), ["a", "b"].map(id));
+    let opening = Command::Open(Open { tokens_max: 9000, ..opening(resumed, BODY) });
+    log.check([(0, 1, open(old, BODY), opened(0))]);
+    for command in [opening.clone(), first(resumed, 0, &[7]).into(), close(resumed, true)] {
+        log.run(2, command);
+    }
+    log.run(3, opening);
+    log.check([
+        (0, 1, first(old, 0, &[7; 250_000]).into(), WON),
+        (0, 3, first(resumed, 1, &[7; 4095]).into(), WON),
+        (0, 3, next(resumed, 4096, &[7]).into(), no_room()),
+    ]);
+}
+
+#[test]
 fn a_log_with_no_room_pauses_and_the_oldest_may_always_grow() {
     let (mut log, [old, young]) = (small(), ["a", "b"].map(id));
     let (long, length) = (vec![7; 100_000], 100_000);
