@@ -14,7 +14,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Once a heartbeat has had no answer for this long, any replica that does answer is preferred.
 const DOUBTED_AFTER: Duration = Duration::from_millis(250);
 
-/// While a command has waited for this long, heartbeats are this far apart. They never wait for a disk, so
+/// While commands have had no outcome for this long, heartbeats are this far apart. They never wait for a disk, so
 /// they tell a table that is slow from one that is out of reach.
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -82,7 +82,7 @@ impl Link {
         (self.asked_at, self.lost_after) = (Some(now), listened + OUT_OF_REACH_AFTER);
     }
 
-    /// When its next heartbeat is due, while a command has waited since then. None if one is on its way.
+    /// When its next heartbeat is due, while outcomes have been awaited since then. None if one is on its way.
     fn probe_at(&self, waiting_since: Duration) -> Option<Duration> {
         self.asked_at.is_none().then(|| self.heard_at.max(waiting_since) + PROBE_INTERVAL)
     }
@@ -153,8 +153,8 @@ impl Links {
         }
     }
 
-    /// Sends heartbeats, and gives up the links that do not answer them. Its oldest command with no outcome
-    /// has been `waiting_since`.
+    /// Sends heartbeats, and gives up the links that do not answer them. It has been
+    /// `waiting_since` then for any outcome.
     pub(super) fn tick(&mut self, now: Duration, waiting_since: Option<Duration>) {
         (self.listened, self.ticked_at) = (self.listened_by(now), now);
         for (ordinal, slot) in self.links.iter_mut().enumerate() {

@@ -152,18 +152,23 @@ impl<T> Session<T> {
         self.pending.front().map(|&(.., at)| at)
     }
 
+    /// Since when it has waited and had no outcome at all.
+    pub(super) fn unanswered_since(&self) -> Option<Duration> {
+        (!self.pending.is_empty()).then_some(self.waits_since)
+    }
+
     pub(super) fn is_overflowing(&self) -> bool {
         self.pending.len() >= PENDING_MAX
     }
 
     /// Whether it has long had no outcome.
     pub(super) fn is_silent(&self, now: Duration) -> bool {
-        !self.pending.is_empty() && now > self.waits_since + SILENT_AFTER
+        self.unanswered_since().is_some_and(|at| now > at + SILENT_AFTER)
     }
 
     /// Whether it has had no outcome for longer than any commit takes, as when most of the disks hang.
     pub(super) fn is_stuck(&self, now: Duration) -> bool {
-        !self.pending.is_empty() && now > self.waits_since + STUCK_AFTER
+        self.unanswered_since().is_some_and(|at| now > at + STUCK_AFTER)
     }
 
     /// Whether another open would only be late, and make others so.
@@ -177,7 +182,7 @@ impl<T> Session<T> {
     }
 
     pub(super) fn stalls_at(&self) -> Option<Duration> {
-        (!self.pending.is_empty()).then(|| self.waits_since + STALLED_AFTER)
+        self.unanswered_since().map(|at| at + STALLED_AFTER)
     }
 
     pub(super) fn has_room_for_open(&self, now: Duration) -> bool {

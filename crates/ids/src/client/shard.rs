@@ -197,7 +197,7 @@ impl ShardClient {
     pub(super) fn tick(&mut self, now: Duration) {
         self.observe(now);
         self.ticked_at = now;
-        self.links.tick(now, self.session.as_ref().and_then(Session::waiting_since));
+        self.links.tick(now, self.session.as_ref().and_then(Session::unanswered_since));
         while let Some((id, wait)) = self.waits.pop_due(now) {
             self.attend(now, id, wait);
         }
@@ -211,7 +211,7 @@ impl ShardClient {
             self.lease.stop_at(),
             session.and_then(|it| it.wake_at(self.runs.has_unsent())),
             session.and_then(Session::stalls_at).filter(|&at| at > self.ticked_at),
-            session.and_then(|it| self.links.probe_at(it.waiting_since()?)),
+            session.and_then(|it| self.links.probe_at(it.unanswered_since()?)),
             self.links.listen_at(),
         ];
         let sending = sending.into_iter().flatten().filter(|_| !self.lease.is_over());

@@ -90,8 +90,11 @@ impl Replica {
     /// and must be whole at 2.
     fn need(&self, now: Duration) -> f64 {
         let (settings, store) = (&self.settings, &self.store);
-        let log_bytes_max = (settings.compact_after_bytes.max(store.snapshot_bytes()))
-            .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
+        // A view costs a little for each running stream, and those count by their reservations.
+        let used_bytes = self.table().map_or(0, Table::used_bytes);
+        let log_bytes_max =
+            (settings.compact_after_bytes.max(store.snapshot_bytes()).max(used_bytes / 4))
+                .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
         // An earlier process's snapshot is taken to be due. Or else frequent restarts would keep old answers.
         let unknown = now + settings.purge_within / 2;
         let age = self.snapshot_at.map_or(unknown, |at| now.saturating_sub(at));

@@ -47,6 +47,17 @@ pub(super) struct Answer {
     score_bytes: Option<NonZeroU32>,
 }
 
+/// All that plain appends change in an answer, but for the bytes that they add to its log.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Mark {
+    pub(super) log_bytes: usize,
+    logprobs_per_token: u8,
+    score_bytes: Option<NonZeroU32>,
+    writer: Option<Run>,
+    grew_at: Duration,
+    delivered: u32,
+}
+
 /// One attempt, by one hold, to extend a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(super) struct Run {
@@ -77,9 +88,27 @@ impl Answer {
         }
     }
 
-    pub(super) fn without_log(&self) -> Self {
-        let (beginning, hint) = (self.beginning.clone(), self.hint.clone());
-        Self { log: Vec::new(), beginning, hint, ..*self }
+    pub(super) fn mark(&self) -> Mark {
+        let Self { logprobs_per_token, score_bytes, writer, grew_at, delivered, .. } = *self;
+        let log_bytes = self.log.len();
+        Mark { log_bytes, logprobs_per_token, score_bytes, writer, grew_at, delivered }
+    }
+
+    /// As it was at that mark, but with no log.
+    pub(super) fn at(&self, mark: Mark) -> Self {
+        let Mark { logprobs_per_token, score_bytes, writer, grew_at, delivered, .. } = mark;
+        let (log, beginning, hint) = (Vec::new(), self.beginning.clone(), self.hint.clone());
+        Self {
+            log,
+            beginning,
+            hint,
+            logprobs_per_token,
+            score_bytes,
+            writer,
+            grew_at,
+            delivered,
+            ..*self
+        }
     }
 
     pub(super) fn has_begun(&self) -> bool {

@@ -61,7 +61,7 @@ impl Table {
             }
             _ => return false,
         }
-        records.tombstones.remove_family(id.key, (&mut records.room, &mut records.views));
+        records.tombstones.remove_family(id.key, &mut records.room);
         for place in Vec::from_iter(records.family(id)) {
             self.records.update(self.head.now, place, |record| {
                 record.cancel(until);

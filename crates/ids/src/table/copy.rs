@@ -1,5 +1,6 @@
 //! A snapshot of a table, in chunks. They are a stored format, which every later release must read.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use baton_protocol::RequestKey;
@@ -9,10 +10,8 @@ use minicbor::{Decode, Encode};
 
 use super::lease::Lease;
 use super::record::Record;
-use super::records::Records;
 use super::room::RECORD_BYTES;
 use super::tombstones::{Name, Tombstone};
-use super::views::View;
 use super::{Head, Table};
 
 /// The most that a tombstone takes in a chunk.
@@ -63,9 +62,32 @@ enum Next {
     LogFrom(#[n(0)] RequestKey, #[n(1)] usize),
 }
 
+/// The small parts of the table, as they were when a view began.
+#[derive(Clone, Debug)]
+pub(super) struct View {
+    head: Head,
+    leases: BTreeMap<LeaseId, Lease>,
+    unbilled: VecDeque<Unbilled>,
+}
+
 impl Table {
-    /// Returns about `bytes_max` of the reader's [view](Self::begin_view) in chunks, and where the next begin if
-    /// there may be any. Equal tables give equal chunks. None if it has no view, or has asked for later records.
+    /// Keeps the table as it now is for that reader, which is any number, until its view ends.
+    pub fn begin_view(&mut self, reader: usize) {
+        let (leases, unbilled) = (self.leases.clone(), self.unbilled.clone());
+        self.views.insert(reader, View { head: self.head, leases, unbilled });
+        self.records.tombstones.views.begin(reader);
+        self.records.views.begin(reader);
+        self.records.views_begun = self.records.views_begun.wrapping_add(1);
+    }
+
+    pub fn end_view(&mut self, reader: usize) {
+        self.views.remove(&reader);
+        self.records.tombstones.views.end(reader);
+        self.records.views.end(reader);
+    }
+
+    /// Returns about `bytes_max` of the reader's view in chunks, and where the next begin if there may be any.
+    /// Equal tables give equal chunks. None if it has no view, or has asked for later records.
     pub fn chunks(
         &mut self,
         reader: usize,
@@ -77,16 +99,45 @@ impl Table {
             Next::LogFrom(key, _) => Some(key),
             _ => None,
         };
-        let (view, records) = self.view_from(reader, key)?;
+        self.records.views.skip_to(reader, key).then_some(())?;
         let (mut chunks, mut next, mut left) = (Vec::new(), Some(first), bytes_max.max(1));
         while let Some(at) = next.filter(|_| left > bytes_max / 2) {
             let part;
-            (part, next) = view.part(records, at, left);
+            (part, next) = self.part(reader, at, left);
             let chunk = minicbor::to_vec(Chunk(part)).expect("it is plain data");
             left = left.saturating_sub(chunk.len());
             chunks.push(chunk.into());
         }
         Some((chunks, next.map(Cursor)))
+    }
+
+    /// A part has about `bytes_max` at most, or else one lease with its unacknowledged outcomes.
+    fn part(&self, reader: usize, next: Next, bytes_max: usize) -> (Part, Option<Next>) {
+        let (view, records) = (&self.views[&reader], &self.records);
+        match next {
+            Next::Head => (Part::Head(view.head), Some(Next::LeaseAfter(None))),
+            Next::LeaseAfter(last) => {
+                match view.leases.range((after(last), Bound::Unbounded)).next() {
+                    Some((&id, lease)) => {
+                        (Part::Lease(id, Box::new(lease.clone())), Some(Next::LeaseAfter(Some(id))))
+                    }
+                    None => unbilled_from(view, 0, bytes_max),
+                }
+            }
+            Next::UnbilledFrom(first) => unbilled_from(view, first, bytes_max),
+            Next::TombstonesFrom(first) => {
+                let mut rest = records.tombstones.viewed(reader, first);
+                let taken = rest.by_ref().take(bytes_max.div_ceil(TOMBSTONE_BYTES)).collect();
+                let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
+                (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
+            }
+            Next::RecordsAfter(last) => records_of(records.viewed(reader, after(last)), bytes_max),
+            Next::LogFrom(key, start) => {
+                let log = records.viewed(reader, Bound::Included(key)).next().map(|(_, log)| log);
+                let (bytes, next) = piece_of_log(key, log.unwrap_or_default(), start, bytes_max);
+                (Part::Log(key, bytes), Some(next))
+            }
+        }
     }
 
     /// Adds a chunk to a [new](Table::new) table, which must get each chunk once, and in order.
@@ -98,11 +149,7 @@ impl Table {
             Part::Unbilled(unbilled) => self.unbilled.extend(unbilled),
             Part::Tombstones(tombstones) => {
                 for (name, tombstone) in tombstones {
-                    records.tombstones.insert(
-                        name,
-                        tombstone,
-                        (&mut records.room, &mut records.views),
-                    );
+                    records.tombstones.insert(name, tombstone, &mut records.room);
                 }
             }
             Part::Records(records) => {
@@ -122,60 +169,29 @@ impl Table {
     }
 }
 
-impl View {
-    /// A part has about `bytes_max` at most, or else one lease with its unacknowledged outcomes.
-    fn part(&self, current: &Records, next: Next, bytes_max: usize) -> (Part, Option<Next>) {
-        match next {
-            Next::Head => (Part::Head(self.head), Some(Next::LeaseAfter(None))),
-            Next::LeaseAfter(last) => match self.leases.range(after(last)).next() {
-                Some((&id, lease)) => {
-                    (Part::Lease(id, Box::new(lease.clone())), Some(Next::LeaseAfter(Some(id))))
-                }
-                None => self.unbilled_from(0, bytes_max),
-            },
-            Next::UnbilledFrom(first) => self.unbilled_from(first, bytes_max),
-            Next::TombstonesFrom(first) => {
-                let mut rest = self.tombstones(&current.tombstones, first);
-                let taken = rest.by_ref().take(bytes_max.div_ceil(TOMBSTONE_BYTES)).collect();
-                let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
-                (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
-            }
-            Next::RecordsAfter(last) => records_of(self.records(current, after(last)), bytes_max),
-            Next::LogFrom(key, start) => {
-                let log = self
-                    .records(current, (Bound::Included(key), Bound::Included(key)))
-                    .next()
-                    .map(|(_, log)| log);
-                let (bytes, next) = piece_of_log(key, log.unwrap_or_default(), start, bytes_max);
-                (Part::Log(key, bytes), Some(next))
-            }
-        }
-    }
-
-    fn unbilled_from(&self, first: usize, bytes_max: usize) -> (Part, Option<Next>) {
-        let count = bytes_max.div_ceil(RECORD_BYTES as usize);
-        let taken = Vec::from_iter(self.unbilled.iter().skip(first).take(count).cloned());
-        let next = match taken.len() == count {
-            true => Next::UnbilledFrom(first + count),
-            false => Next::TombstonesFrom(Name::default()),
-        };
-        (Part::Unbilled(taken), Some(next))
-    }
+fn after<T>(last: Option<T>) -> Bound<T> {
+    last.map_or(Bound::Unbounded, Bound::Excluded)
 }
 
-fn after<T>(last: Option<T>) -> (Bound<T>, Bound<T>) {
-    (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+fn unbilled_from(view: &View, first: usize, bytes_max: usize) -> (Part, Option<Next>) {
+    let count = bytes_max.div_ceil(RECORD_BYTES as usize);
+    let taken = Vec::from_iter(view.unbilled.iter().skip(first).take(count).cloned());
+    let next = match taken.len() == count {
+        true => Next::UnbilledFrom(first + count),
+        false => Next::TombstonesFrom(Name::default()),
+    };
+    (Part::Unbilled(taken), Some(next))
 }
 
 fn records_of<'a>(
-    records: impl Iterator<Item = (&'a Record, &'a [u8])>,
+    records: impl Iterator<Item = (Record, &'a [u8])>,
     mut left: usize,
 ) -> (Part, Option<Next>) {
     let mut taken = Vec::new();
     for (record, log) in records {
         let (log, next) = piece_of_log(record.key, log, 0, left);
         left = left.saturating_sub(RECORD_BYTES as usize + log.len());
-        taken.push((record.without_log(), log));
+        taken.push((record, log));
         if left == 0 {
             return (Part::Records(taken), Some(next));
         }

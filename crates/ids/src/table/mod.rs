@@ -43,6 +43,7 @@ use minicbor::{Decode, Encode};
 
 pub(crate) use self::ages::age;
 use self::answer::Answer;
+use self::copy::View;
 pub use self::copy::{Chunk, Cursor};
 pub use self::entry::{Entry, Settings, UnknownRules};
 pub(crate) use self::entry::{FIRST_RULES, RULES};
@@ -60,6 +61,8 @@ pub struct Table {
     records: Records,
     /// They wait for the next gateway that renews its lease.
     unbilled: VecDeque<Unbilled>,
+    /// By their readers.
+    views: BTreeMap<usize, View>,
     pub(crate) planted: Planted,
 }
 
@@ -111,6 +114,7 @@ impl Table {
             leases: BTreeMap::new(),
             records: Records::default(),
             unbilled: VecDeque::new(),
+            views: BTreeMap::new(),
             planted: Planted::default(),
         }
     }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::num::NonZeroU32;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
@@ -17,6 +17,7 @@ use baton_protocol::table::Id;
 use baton_runtime::prefetch;
 
 use super::Settings;
+use super::answer::Mark;
 use super::record::Record;
 use super::room::{Charge, RECORD_BYTES, Room};
 use super::tombstones::Tombstones;
@@ -80,6 +81,14 @@ impl Footprint {
     }
 }
 
+/// What a view keeps of a record. Every running stream grows within one decode step, so that must cost little.
+#[derive(Clone, Debug)]
+pub(super) enum Earlier {
+    /// It has only had appends since.
+    Marked(Option<Mark>),
+    Whole(Box<(Record, Vec<u8>)>),
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     pages: Vec<Box<[Option<Record>]>>,
@@ -90,7 +99,8 @@ pub(super) struct Records {
     idle: [BTreeSet<(Duration, RequestKey)>; Kind::ALL.len()],
     pub(super) tombstones: Tombstones,
     pub(super) room: Room,
-    pub(super) views: Views,
+    pub(super) views: Views<RequestKey, Earlier>,
+    pub(super) views_begun: u32,
 }
 
 /// Finding.
@@ -117,19 +127,31 @@ impl Records {
         prefetch(&self.pages[page][index]);
     }
 
-    /// For a change that at most adds to its log, and alters neither its charge nor when it goes. Any other
-    /// needs [`Self::update`].
+    /// For a change of its [mark](Record::mark) that leaves its charge as it is. Any other needs [`Self::update`].
     pub(super) fn at_mut(&mut self, place: Place) -> &mut Record {
-        let (record, views) = self.with_views(place);
-        if mem::replace(&mut record.views_begun, views.begun) != views.begun {
-            views.before_change(record);
+        let (page, index) = place.page_and_index();
+        let record = self.pages[page][index].as_mut().expect("a place goes with its record");
+        if mem::replace(&mut record.views_begun, self.views_begun) != self.views_begun {
+            self.views.keep(record.key, || Some(Earlier::Marked(record.mark())), |_| ());
         }
         record
     }
 
-    fn with_views(&mut self, place: Place) -> (&mut Record, &mut Views) {
+    /// For any change.
+    fn keep_whole(&mut self, place: Place) -> &mut Record {
         let (page, index) = place.page_and_index();
-        (self.pages[page][index].as_mut().expect("a place goes with its record"), &mut self.views)
+        let record = self.pages[page][index].as_mut().expect("a place goes with its record");
+        self.views.keep(
+            record.key,
+            || Some(Earlier::Marked(record.mark())),
+            |earlier| {
+                if let Earlier::Marked(mark) = *earlier {
+                    let (record, log) = record.at(mark);
+                    *earlier = Earlier::Whole(Box::new((record, log.to_vec())));
+                }
+            },
+        );
+        record
     }
 
     fn cell(&mut self, place: Place) -> &mut Option<Record> {
@@ -140,6 +162,21 @@ impl Records {
     /// In the order of their keys.
     pub(super) fn range(&self, keys: impl RangeBounds<RequestKey>) -> impl Iterator<Item = Place> {
         self.places.range(keys).map(|(_, &place)| place)
+    }
+
+    /// Those of the reader's view, each with its log apart.
+    pub(super) fn viewed(
+        &self,
+        reader: usize,
+        start: Bound<RequestKey>,
+    ) -> impl Iterator<Item = (Record, &[u8])> {
+        let current = self.places.range((start, Bound::Unbounded));
+        let viewed = self.views.read(reader, start, current.map(|(&key, &it)| (key, self.at(it))));
+        viewed.filter_map(|(_, current, earlier)| match earlier {
+            None => current.map(|it| it.at(it.mark())),
+            Some(Earlier::Marked(mark)) => current.map(|it| it.at(*mark)),
+            Some(Earlier::Whole(it)) => Some((it.0.clone(), &it.1[..])),
+        })
     }
 
     /// The records of all the choices of that ID.
@@ -160,7 +197,7 @@ impl Records {
         }
         let place = self.free.pop().expect("a page has just been added");
         let footprint = Footprint::of(&record);
-        self.views.before_insert(record.key);
+        self.views.keep(record.key, || None, |_| ());
         self.places.insert(record.key, place);
         *self.cell(place) = Some(record);
         self.reindex(place, Footprint::default(), footprint);
@@ -169,8 +206,7 @@ impl Records {
 
     /// Changes a record, and removes it if that leaves nothing to know.
     pub(super) fn update(&mut self, now: Duration, place: Place, change: impl FnOnce(&mut Record)) {
-        let (record, views) = self.with_views(place);
-        views.before_any_change(record);
+        let record = self.keep_whole(place);
         let before = Footprint::of(record);
         change(record);
         let after = Footprint::of(record);
@@ -199,16 +235,14 @@ impl Records {
         let record = self.at(place);
         if let Some(answer) = record.begun() {
             let (name, payer) = ((record.key, answer.body), record.tenant.into());
-            self.tombstones.add(now, name, payer, (&mut self.room, &mut self.views));
+            self.tombstones.add(now, name, payer, &mut self.room);
         }
     }
 
     fn remove(&mut self, now: Duration, place: Place) {
         self.bury(now, place);
         self.reindex(place, Footprint::of(self.at(place)), Footprint::default());
-        let (record, views) = self.with_views(place);
-        views.before_any_change(record);
-        let key = record.key;
+        let key = self.keep_whole(place).key;
         self.places.remove(&key);
         *self.cell(place) = None;
         self.free.push(place);
@@ -223,7 +257,7 @@ impl Records {
 
     /// Forgets what has had its time, now that table time has moved on from `earlier`.
     pub(super) fn expire(&mut self, earlier: Duration, now: Duration, settings: Settings) {
-        self.tombstones.sweep(earlier, now, (&mut self.room, &mut self.views));
+        self.tombstones.sweep(earlier, now, &mut self.room);
         for kind in Kind::ALL {
             let kept_for = match kind {
                 Kind::NoAnswer => Duration::ZERO,

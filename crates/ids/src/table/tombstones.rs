@@ -1,7 +1,7 @@
 //! The answers that have gone in the last hour. Their requests get `expired`, and never a second text.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
 use baton_protocol::{BodyDigest, RequestKey};
@@ -53,19 +53,19 @@ impl Tombstone {
     }
 }
 
-/// The parts of the table that must hear of each change.
-type Watchers<'a> = (&'a mut Room, &'a mut Views);
-
 #[derive(Clone, Debug, Default)]
-pub(super) struct Tombstones(BTreeMap<Name, Tombstone>);
+pub(super) struct Tombstones {
+    all: BTreeMap<Name, Tombstone>,
+    pub(super) views: Views<Name, Tombstone>,
+}
 
 impl Tombstones {
     pub(super) fn len(&self) -> u64 {
-        self.0.len() as u64
+        self.all.len() as u64
     }
 
     pub(super) fn has(&self, now: Duration, key: RequestKey, body: BodyDigest) -> bool {
-        self.0.get(&Name::of(key, body)).is_some_and(|it| !it.is_over(now))
+        self.all.get(&Name::of(key, body)).is_some_and(|it| !it.is_over(now))
     }
 
     pub(super) fn add(
@@ -73,28 +73,28 @@ impl Tombstones {
         now: Duration,
         (key, body): (RequestKey, BodyDigest),
         payer: Payer,
-        watchers: Watchers,
+        room: &mut Room,
     ) {
         let last_second = u32::try_from((now + LIFETIME).as_secs()).unwrap_or(u32::MAX);
-        self.insert(Name::of(key, body), Tombstone { last_second, payer }, watchers);
+        self.insert(Name::of(key, body), Tombstone { last_second, payer }, room);
     }
 
-    pub(super) fn insert(&mut self, name: Name, tombstone: Tombstone, (room, views): Watchers) {
+    pub(super) fn insert(&mut self, name: Name, tombstone: Tombstone, room: &mut Room) {
         room.replace(tombstone.payer, Charge::default(), CHARGE);
-        let earlier = self.0.insert(name, tombstone);
-        views.note_replaced(name, earlier);
+        let earlier = self.all.insert(name, tombstone);
+        self.views.keep(name, || earlier, |_| ());
         if let Some(earlier) = earlier {
             room.replace(earlier.payer, CHARGE, Charge::default());
         }
     }
 
     /// Removes those of all the bodies and choices of that ID.
-    pub(super) fn remove_family(&mut self, key: RequestKey, watchers: Watchers) {
-        self.remove(Name::of_families(key.family(), key.family()), |_| true, watchers);
+    pub(super) fn remove_family(&mut self, key: RequestKey, room: &mut Room) {
+        self.remove(Name::of_families(key.family(), key.family()), |_| true, room);
     }
 
     /// Removes what is over from the parts that have fallen due since `earlier`.
-    pub(super) fn sweep(&mut self, earlier: Duration, now: Duration, (room, views): Watchers) {
+    pub(super) fn sweep(&mut self, earlier: Duration, now: Duration, room: &mut Room) {
         let (mut from, to, parts) = (earlier.as_millis(), now.as_millis(), 1 << PART_BITS);
         from = from.max(to.saturating_sub(parts));
         while from < to {
@@ -103,7 +103,7 @@ impl Tombstones {
             self.remove(
                 Name::of_families(first, after.wrapping_sub(1)),
                 |it| it.is_over(now),
-                (room, views),
+                room,
             );
             from = end;
         }
@@ -113,15 +113,25 @@ impl Tombstones {
         &mut self,
         names: RangeInclusive<Name>,
         goes: impl Fn(Tombstone) -> bool,
-        (room, views): Watchers,
+        room: &mut Room,
     ) {
-        for (name, gone) in self.0.extract_if(names, |_, it| goes(*it)) {
-            views.note_replaced(name, Some(gone));
+        for (name, gone) in self.all.extract_if(names, |_, it| goes(*it)) {
+            self.views.keep(name, || Some(gone), |_| ());
             room.replace(gone.payer, CHARGE, Charge::default());
         }
     }
 
-    pub(super) fn from(&self, first: Name) -> impl Iterator<Item = (Name, Tombstone)> {
-        self.0.range(first..).map(|(&name, &tombstone)| (name, tombstone))
+    /// Those of the reader's view, from that name on.
+    pub(super) fn viewed(
+        &self,
+        reader: usize,
+        first: Name,
+    ) -> impl Iterator<Item = (Name, Tombstone)> {
+        let viewed = self.views.read(
+            reader,
+            Bound::Included(first),
+            self.all.range(first..).map(|(&name, it)| (name, it)),
+        );
+        viewed.filter_map(|(name, current, earlier)| Some((name, *earlier.or(current)?)))
     }
 }
