@@ -13,6 +13,9 @@ use minicbor::{Decode, Encode};
 pub(super) const TOKEN_BYTES: usize = size_of::<TokenId>();
 const LOGPROB_BYTES: usize = size_of::<Logprob>();
 
+/// A log begins with this capacity, since each doubling waits for the allocator's cold memory.
+const FIRST_LOG_BYTES: u64 = 1024;
+
 #[derive(Clone, Debug, Encode, Decode)]
 pub(super) struct Answer {
     #[n(0)]
@@ -160,6 +163,9 @@ impl Answer {
     /// Adds the tokens of an append that has won. It changes no charge.
     pub(super) fn extend(&mut self, now: Duration, run: Run, append: &Append) {
         let (count, scores, logprobs) = shape(append).unwrap_or_default();
+        if self.log.is_empty() {
+            self.log.reserve(self.room.min(FIRST_LOG_BYTES) as usize);
+        }
         if !scores.is_empty() {
             self.score_bytes = NonZeroU32::new(scores.len() as u32);
             self.log.extend_from_slice(scores);

@@ -34,9 +34,11 @@ impl Table {
             for (index, append) in appends.by_ref().take(GROUP_APPENDS) {
                 // Its gateway takes all to have lost, which is always safe.
                 let Ok(append) = append else { return Outcome::Conflict };
-                let place = held.get(append.slot);
-                place.into_iter().for_each(|it| records.prefetch(it));
-                group.push((index, place, append));
+                held.prefetch(append.slot);
+                group.push((index, None, append));
+            }
+            for (_, place, append) in &mut group {
+                *place = held.get(append.slot).inspect(|&it| records.prefetch(it));
             }
             if group.is_empty() {
                 break;
