@@ -28,11 +28,11 @@ use crate::replica::{Action, Directive, PeerMessage, Replica, Settings};
 /// Time enough for replicas that have just been started to elect a leader.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A link to another replica is dialled again once its hellos have gone unanswered for so long.
+/// A link to another replica is dialled again once its messages have gone unanswered for so long.
 /// After a cut or a change of address, TCP would take seconds to notice.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
-/// Other messages are answered this often, since on a slow link a hello may wait long behind them.
+/// Messages of any kind are answered this often, since on a slow link a hello may wait long behind others.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Troubles are looked for this often.
@@ -143,7 +143,7 @@ async fn answer_replica(connection: Connection, driver: Driver<ReplicaShell>) ->
     let mut answer_at = Duration::ZERO;
     let deliver = |messages: Vec<PeerMessage>| {
         let now = driver.now();
-        if now >= answer_at || messages.iter().any(PeerMessage::is_hello) {
+        if now >= answer_at {
             answer_at = now + ANSWER_INTERVAL;
             link.send(&());
         }
