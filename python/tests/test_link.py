@@ -80,6 +80,17 @@ def test_prompts_take_turns_by_chunks_of_any_size_and_are_handed_off_right(
             )
 
 
+def test_streams_that_are_held_make_no_token_and_then_go_on_right(prefill: Attached) -> None:
+    engine, prompts = prefill.engine, [text(random.randrange(10, 40)) for _ in range(3)]
+    streams = [engine.add(it, 40, random.randbytes(16).hex()) for it in prompts]
+    while not all(it.is_finished() for it in streams):
+        held = {it for it in streams if it.num_output_tokens and random.random() < 0.5}
+        prefill.chunks.hold(held)
+        engine.step()
+        assert not {it.request_id for it in held} & engine.last_step.num_scheduled_tokens.keys()
+    assert [[*it.output_token_ids] for it in streams] == [engine.plainly(it, 40) for it in prompts]
+
+
 def test_each_cache_is_reported_as_it_fills_and_evicts(prefill: Attached) -> None:
     engine, groups = prefill.engine, prefill.engine.connector.groups
     end = groups.aligned(21 * BLOCK)

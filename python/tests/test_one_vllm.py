@@ -103,6 +103,26 @@ def test_a_prompt_advances_only_as_it_is_allowed(vllm: Vllm, link: Link) -> None
     wait_until(lambda: counts() == [before[0] + 13, before[1] + 3], "vLLM had counted them", 60)
 
 
+def test_a_stream_that_is_held_sits_out_steps_and_draws_as_before(vllm: Vllm, link: Link) -> None:
+    params = {"ignore_eos": True, "temperature": 1, "seed": 7}
+    before = vllm.metrics().sum("vllm:num_preemptions_total")
+    held = link.start([*range(300, 310)], {}, max_tokens=1000, **params)
+    tokens = link.next(held)["Tokens"][0]
+    link.order(hold=[held])
+    other = link.start([*range(400, 410)], {}, max_tokens=12, ignore_eos=True)
+    link.next(other)
+    made = len(link.events[held])
+    link.answer(other)
+    assert len(link.events[held]) == made
+    link.order(hold=[])
+    tokens += [link.next(held)["Tokens"][0][0] for _ in range(made + 8)]
+    link.order(job=held, stop=True)
+    assert (
+        link.answer(link.start([*range(300, 310)], {}, max_tokens=len(tokens), **params)) == tokens
+    )
+    assert vllm.metrics().sum("vllm:num_preemptions_total") == before
+
+
 def test_prompts_that_wait_give_their_blocks_to_one_that_may_run(vllm: Vllm, link: Link) -> None:
     """Of vLLM's 99 blocks, each is likely to need 32."""
     jobs, before = [], vllm.metrics().sum("vllm:num_preemptions_total")
