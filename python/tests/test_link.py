@@ -88,7 +88,8 @@ def test_streams_that_are_held_make_no_token_and_then_go_on_right(prefill: Attac
         prefill.chunks.hold(held)
         engine.step()
         assert not {it.request_id for it in held} & engine.last_step.num_scheduled_tokens.keys()
-    assert [[*it.output_token_ids] for it in streams] == [engine.plainly(it, 40) for it in prompts]
+    for prompt, stream in zip(prompts, streams, strict=True):
+        assert [*stream.output_token_ids] == engine.answer(prompt, 40, salt="0" * 32)
 
 
 def test_each_cache_is_reported_as_it_fills_and_evicts(prefill: Attached) -> None:

@@ -287,9 +287,20 @@ impl Engine {
                 self.events.push((job, Event::Tokens(vec![TokenId(0)], Some(Finish::Length))));
                 return Some(());
             }
-            Request::Decode { blocks, length, max_tokens, sampling, handle: Some(it), .. } => {
-                let limit =
-                    Limit { tokens_left: max_tokens.max(1), ignore_eos: sampling.ignore_eos };
+            Request::Decode {
+                blocks,
+                length,
+                max_tokens,
+                sampling,
+                handle: Some(it),
+                place,
+                ..
+            } => {
+                let limit = Limit {
+                    tenant: place?.account.tenant,
+                    tokens_left: max_tokens.max(1),
+                    ignore_eos: sampling.ignore_eos,
+                };
                 (Pull { tokens: length as usize, blocks, limit, sequence: Sequence::default() }, it)
             }
             Request::FetchSample { .. } => return None,

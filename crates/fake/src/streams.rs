@@ -3,17 +3,17 @@
 //! A step touches its streams' pages at the instant when it ends, so a stream can be taken out at
 //! any other time. One that has ended leaves its pages cached, to be named, handed off or resumed.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::{DRAWS, PAGE_TOKENS, Profile};
+use baton_policy::Budget;
 use baton_pool::Live;
-use baton_protocol::{BlockHash, Failure, Finish, TokenId};
+use baton_protocol::{BlockHash, Failure, Finish, Tenant, TokenId};
 use baton_transfer::{BrokenSeal, Cache};
 use baton_transport::Memory;
 use baton_vllm::worker::{Event, Job};
 use rand::{Rng, rngs::StdRng};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::sequence::{Sequence, Suspended};
 
@@ -30,17 +30,18 @@ pub(crate) struct Streams {
     running: Vec<Stream>,
     /// Those that steps leave out.
     pub(crate) held: FxHashSet<Job>,
-    /// Oldest first.
-    ended: VecDeque<(Job, Suspended, Limit)>,
-    ended_pages: usize,
+    ended: FxHashMap<Job, (Suspended, Limit)>,
+    /// Of their pages, so that one tenant's push out none of another's.
+    budget: Budget,
     /// With `--sampled`. They are the engine's and no request's, so a retry cannot repeat them.
     pub(crate) draws: Option<Box<StdRng>>,
     pub(crate) tokens_made: u64,
 }
 
-/// How an answer ends.
+/// Whose an answer is, and how it ends.
 #[derive(Clone, Copy)]
 pub(crate) struct Limit {
+    pub(crate) tenant: Tenant,
     pub(crate) tokens_left: u32,
     pub(crate) ignore_eos: bool,
 }
@@ -81,7 +82,7 @@ impl Streams {
     ) -> Option<Live> {
         match self.running.iter().find(|it| it.job == job) {
             Some(stream) => stream.sequence.export(cache, tokens, blocks),
-            None => self.ended.iter().rfind(|it| it.0 == job)?.1.export(cache, tokens, blocks),
+            None => self.ended.get(&job)?.0.export(cache, tokens, blocks),
         }
     }
 
@@ -98,10 +99,7 @@ impl Streams {
 
     /// Gives up an ended stream's pages.
     pub(crate) fn take_ended(&mut self, job: Job) -> Option<(Suspended, Limit)> {
-        let (_, ended, limit) =
-            self.ended.remove(self.ended.iter().rposition(|it| it.0 == job)?)?;
-        self.ended_pages -= ended.pages().len();
-        Some((ended, limit))
+        self.ended.remove(&job).inspect(|(_, limit)| self.budget.refund(limit.tenant, job.0))
     }
 
     /// Begins a step, unless it would have no stream. Returns when that was, and its time in that profile.
@@ -166,11 +164,11 @@ impl Streams {
 
     fn end(&mut self, place: usize, cache: &mut Cache<impl Memory>) {
         let Stream { job, sequence, limit, first_own, .. } = self.running.swap_remove(place);
-        self.ended_pages += sequence.pages().len();
-        self.ended.push_back((job, sequence.suspend(cache, first_own), limit));
-        while self.ended.len() > ENDED_MAX || self.ended_pages > ENDED_POOLS_MAX * cache.pool.size()
-        {
-            self.ended_pages -= self.ended.pop_front().map_or(0, |it| it.1.pages().len());
+        let pages_max = ENDED_POOLS_MAX * cache.pool.size();
+        self.budget.charge(limit.tenant, job.0, sequence.pages().len().max(pages_max / ENDED_MAX));
+        self.ended.insert(job, (sequence.suspend(cache, first_own), limit));
+        while let Some(victim) = self.budget.victim(pages_max) {
+            self.take_ended(Job(victim));
         }
     }
 }

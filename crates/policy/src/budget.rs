@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::Tenant;
 
-pub(crate) struct Budget {
-    bytes_max: usize,
+#[derive(Default)]
+pub struct Budget {
     bytes: usize,
     /// The bytes of each entry, by its tenant and its serial.
     entries: BTreeMap<(Tenant, u64), usize>,
@@ -16,17 +16,7 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub(crate) fn new(bytes_max: usize) -> Self {
-        Self {
-            bytes_max,
-            bytes: 0,
-            entries: BTreeMap::new(),
-            totals: BTreeMap::new(),
-            by_total: BTreeSet::new(),
-        }
-    }
-
-    pub(crate) fn charge(&mut self, tenant: Tenant, serial: u64, bytes: usize) {
+    pub fn charge(&mut self, tenant: Tenant, serial: u64, bytes: usize) {
         if bytes > 0 {
             self.entries.insert((tenant, serial), bytes);
             self.bytes += bytes;
@@ -35,16 +25,16 @@ impl Budget {
     }
 
     /// Does nothing if the entry is not charged.
-    pub(crate) fn refund(&mut self, tenant: Tenant, serial: u64) {
+    pub fn refund(&mut self, tenant: Tenant, serial: u64) {
         if let Some(bytes) = self.entries.remove(&(tenant, serial)) {
             self.bytes -= bytes;
             self.change_total(tenant, |total| total - bytes);
         }
     }
 
-    /// The serial of the entry that must go, while the budget is exceeded.
-    pub(crate) fn victim(&self) -> Option<u64> {
-        let &(_, tenant) = self.by_total.last().filter(|_| self.bytes > self.bytes_max)?;
+    /// The serial of the entry that must go, while they have more than that.
+    pub fn victim(&self, bytes_max: usize) -> Option<u64> {
+        let &(_, tenant) = self.by_total.last().filter(|_| self.bytes > bytes_max)?;
         self.entries.range((tenant, 0)..).next().map(|(&(_, serial), _)| serial)
     }
 

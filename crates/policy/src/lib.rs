@@ -22,6 +22,7 @@ pub mod lending;
 pub mod prefill;
 mod room;
 
+pub use budget::Budget;
 pub use directory::Directory;
 pub use fairness::{ROOM_SAVED_FOR, Shares};
 pub use gateways::Gateways;

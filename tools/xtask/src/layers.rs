@@ -37,7 +37,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "protocol" | "cluster" => is_below_nodes,
         "transfer" => is_below_nodes && used != "model",
         "vllm" => (is_below_nodes && used != "model") || matches!(used, "policy" | "transfer"),
-        "fake" => is_below_nodes || matches!(used, "transfer" | "vllm"),
+        "fake" => is_below_nodes || matches!(used, "policy" | "transfer" | "vllm"),
         "worker" => is_below_nodes || matches!(used, "policy" | "transfer"),
         // Of a model, they know only a tokenizer.
         "gateway" => (is_below_nodes && used != "model") || matches!(used, "ids" | "usage"),

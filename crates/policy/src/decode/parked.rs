@@ -52,8 +52,8 @@ impl<P> Default for Parked<P> {
             serials: 0,
             by_owner: FxHashMap::default(),
             by_stream: BTreeMap::new(),
-            logs: Budget::new(LOG_BYTES_MAX),
-            page_lists: Budget::new(PAGE_LIST_BYTES_MAX),
+            logs: Budget::default(),
+            page_lists: Budget::default(),
         }
     }
 }
@@ -81,10 +81,10 @@ impl<P: PageList> Parked<P> {
         self.logs.charge(account.tenant, serial, stream.log_bytes());
         self.page_lists.charge(account.tenant, serial, stream.pages.heap_bytes());
         self.records.insert(serial, Record { parked_at: now, stream: Box::new(stream) });
-        while let Some(victim) = self.logs.victim() {
+        while let Some(victim) = self.logs.victim(LOG_BYTES_MAX) {
             self.take(victim);
         }
-        while let Some(victim) = self.page_lists.victim() {
+        while let Some(victim) = self.page_lists.victim(PAGE_LIST_BYTES_MAX) {
             self.take_pages(victim);
         }
     }
