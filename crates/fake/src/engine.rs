@@ -155,6 +155,7 @@ impl Engine {
             cache.pool.release(pins);
             failure.map_or(Event::Failed, Event::Broken)
         } else if sequence.load(cache, pins).is_ok() && sequence.tokens() == tokens {
+            self.events.push((job, Event::Joined));
             return self.streams.join(now, job, sequence, limit);
         } else {
             Event::Broken(Failure::BadMemory)

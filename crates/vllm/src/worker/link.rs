@@ -184,6 +184,8 @@ pub enum Event {
     Tokens(Vec<TokenId>, Option<Finish>),
     /// The usual case of those, which needs no allocation: one token, after which the stream goes on.
     Token(TokenId),
+    /// A stream has all of its pages, and will be in the next step. An engine need not say so.
+    Joined,
     /// A stream has missed this step for want of a block. An engine that [pauses](super::Engine::can_pause) finds it one.
     Starved,
     Resumed,

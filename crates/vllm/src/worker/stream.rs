@@ -39,8 +39,8 @@ pub(super) struct Stream {
     pub(super) shared: usize,
     /// This worker computes its prompt.
     pub(super) is_own_source: bool,
-    /// Its pages have come, though it has had no block for a first token.
-    pub(super) is_in_batch: bool,
+    /// The engine has said that its pages have all come.
+    pub(super) has_joined: bool,
     /// Since when steps have left it out, and its turn if it is of a batch request.
     pub(super) held_since: Option<Duration>,
     pub(super) place: Place,
@@ -76,7 +76,7 @@ impl Stream {
             cached: 0,
             shared: 0,
             is_own_source: false,
-            is_in_batch: false,
+            has_joined: false,
             held_since: None,
             place: Place::default(),
             adopter: None,
@@ -97,7 +97,7 @@ impl Stream {
         match self.has_stepped() {
             true if self.held_since.is_some() && !self.answer.account.is_batch() => Phase::HeldBack,
             true => Phase::Stepping,
-            false if self.is_in_batch => Phase::Starting,
+            false if self.has_joined => Phase::Starting,
             false => Phase::Arriving,
         }
     }

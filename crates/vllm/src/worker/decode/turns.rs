@@ -96,7 +96,8 @@ impl Decode {
             let streams = self.streams.iter().enumerate();
             streams.filter(move |(_, it)| it.phase() == phase && !it.answer.account.is_batch())
         };
-        let tokens = in_phase(Phase::Stepping).map(|(_, it)| it.tokens() as usize);
+        let next_step = in_phase(Phase::Stepping).chain(in_phase(Phase::Starting));
+        let tokens = next_step.map(|(_, it)| it.tokens() as usize);
         let (mut count, tokens) = tokens.fold((0, 0), |(count, sum), it| (count + 1, sum + it));
         let mut work = limits.cost.work(0) + limits.cost.streams_work(count, tokens);
         let mut held = Vec::from_iter(in_phase(Phase::HeldBack).map(|(place, _)| place));
