@@ -41,6 +41,8 @@ pub(crate) struct Ask {
     pub(crate) destination: Destination,
     pub(crate) promise: Option<Promise>,
     pub(crate) advanced_at: Duration,
+    /// Whose load from host memory brings its next pages.
+    pub(crate) loader: Option<Owner>,
 }
 
 struct Sending {
@@ -155,7 +157,12 @@ impl Asks {
             let count = pins.pages().len();
             ask.advanced_at = if count > 0 { now } else { ask.advanced_at };
             let is_pending = ask.promise.is_some_and(|it| self.promises.is_pending(it));
-            let mut is_loading = || load(now, ask.owner, &ask.names[count..], cache, host);
+            let mut is_loading = || {
+                let loader = ask.loader.filter(|&it| host.pages_found_for(it) > 0);
+                ask.loader =
+                    loader.or_else(|| load(now, ask.owner, &ask.names[count..], cache, host));
+                ask.loader.is_some()
+            };
             let will_come = |name| {
                 now < ask.advanced_at + WAIT_MAX
                     && (is_pending || source.is_staging(name) || is_loading())
@@ -247,23 +254,21 @@ fn accept(Owner { caller, attempt }: Owner, outbox: &mut Outbox) {
     outbox.reply(caller, Reply::Accepted { attempt, cached_tokens: 0 });
 }
 
-/// Whether an ask's next pages are coming from host memory. Begins that load, if it can.
+/// Whose load brings an ask's next pages from host memory. Begins its own, if none does and it can.
+///
+/// A prefill asks for a stream's prefix just as that stream begins to load it.
 fn load(
     now: Duration,
     owner: Owner,
     names: &[BlockHash],
     cache: &mut Cache<impl Memory>,
     host: &mut HostTier,
-) -> bool {
-    if host.pages_found_for(owner) == 0 {
+) -> Option<Owner> {
+    host.loader_of(names[0]).or_else(|| {
         let mut found = host.find(names, cache);
         found.truncate(cache.pool.available());
-        if found.pages() == 0 {
-            return false;
-        }
-        host.load(now, owner, (names, found), cache);
-    }
-    true
+        (found.pages() > 0).then(|| host.load(now, owner, (names, found), cache)).map(|()| owner)
+    })
 }
 
 fn refuse(Owner { caller, attempt }: Owner, refusal: Refusal, outbox: &mut Outbox) {

@@ -47,8 +47,8 @@ pub struct LinkLoad {
     pub utilisation: f32,
     /// Of the promises that have been asked for, and have not all left.
     pub pages_left: BTreeMap<Promise, usize>,
-    /// Until its tier in host memory has loaded what it has been asked for, and what a page adds to that.
-    pub load_time: Duration,
+    /// The pages that each load from host memory has left, and how long one takes.
+    pub loads: Vec<usize>,
     pub page_load_time: Duration,
     /// For each NIC to which the way is far slower than this link: a page's time, and the pages that wait.
     pub slow_paths: BTreeMap<Arc<str>, (Duration, usize)>,
@@ -202,7 +202,8 @@ impl<M: Memory> Sidecar<M> {
                     self.fetches.asked_itself(attempt);
                 }
                 let owner = Owner { caller, attempt };
-                let ask = Ask { owner, names, destination, promise, advanced_at: now };
+                let ask =
+                    Ask { owner, names, destination, promise, advanced_at: now, loader: None };
                 self.asks.add(ask, &mut self.outgoing, &mut self.outbox);
             }
             Call::CountPages { attempt, blocks: names } => {
@@ -351,7 +352,7 @@ impl<M: Memory> Sidecar<M> {
             utilisation: link.utilisation(now),
             pages_left: self.asks.pages_left(),
             slow_paths: self.outgoing.slow_paths(now).collect(),
-            load_time: self.host.load_time(),
+            loads: self.host.loads().collect(),
             page_load_time: self.host.page_time(),
         }
     }

@@ -161,6 +161,16 @@ impl Loads {
         self.loads.iter().map(|load| load.waiting.len().min(each_max)).sum()
     }
 
+    /// The owner of a load that has yet to bring that block.
+    pub(super) fn loader_of(&self, block: BlockHash) -> Option<Owner> {
+        let is_moving = self.channel.under_way().is_some_and(|it| it.blocks.contains(&block));
+        let brings = |load: &&Load| {
+            (is_moving && load.moving_from.is_some())
+                || load.waiting.iter().any(|it| it.block == block)
+        };
+        self.loads.iter().find(brings).map(|it| it.owner)
+    }
+
     /// How many pages the owner's load has, checked or not.
     pub(super) fn pages_of(&self, owner: Owner) -> usize {
         self.loads.iter().find(|it| it.owner == owner).map_or(0, |it| it.pins.pages().len())

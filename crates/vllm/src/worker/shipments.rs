@@ -127,8 +127,9 @@ impl Shipments {
 
     /// From host memory, in turns with the other loads.
     pub(super) fn time_to_load(&self, tokens: usize) -> Duration {
-        let own = self.link.page_load_time * tokens.div_ceil(self.block_tokens.max(1)) as u32;
-        own + self.link.load_time.min(2 * own)
+        let pages = tokens.div_ceil(self.block_tokens.max(1));
+        let beside: usize = self.link.loads.iter().map(|&other| other.min(pages)).sum();
+        self.link.page_load_time * (pages + beside) as u32
     }
 
     /// A stream that could stay where it is leaves only over a link that is mostly idle.
@@ -137,7 +138,7 @@ impl Shipments {
     }
 
     pub(super) fn load_time(&self) -> Duration {
-        self.link.load_time
+        self.link.page_load_time * self.link.loads.iter().sum::<usize>() as u32
     }
 
     /// A page is one of the engine's blocks. Its last is always sent.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_lab::record::{Fate, Record};
 use baton_lab::traffic::Part;
 
-use super::{Ask, MODEST, PREFILL, ask, every, fleet};
+use super::{Ask, HOG, MODEST, PREFILL, Records, ask, every, fleet};
 use crate::Scenario;
 use crate::conditions::{Scale, Speed};
 use crate::faults::Harm;
@@ -69,4 +69,20 @@ fn a_turn_that_loses_its_prefill_worker_still_fetches_its_prefix() {
         .with(10_100..10_150, Harm::Kill(PREFILL))
         .until(20_000);
     assert_eq!((records.0[1].fate(), records.0[1].cached_tokens), (Fate::Complete, 100_000));
+}
+
+/// Another tenant's prompt pushes the first turn out of the decode's pool, and then prefill loses its caches.
+#[test]
+fn a_prefix_in_a_decodes_host_memory_is_loaded_once_for_its_stream_and_for_its_prefill() {
+    let mut scenario = fleet_on(400);
+    let setup = &mut scenario.setup;
+    (setup.prefill_pages, setup.decode_pages, setup.host_pages) = (2000, 2000, 10_000);
+    let world = scenario
+        .sending(MODEST, Ask { shared: 30_000, ..ask(100, 5) }, [1000, 15_000])
+        .sending(HOG, ask(31_900, 5), [3000])
+        .with(5000..5100, Harm::Kill(PREFILL))
+        .world_at(17_000);
+    let loaded = world.hits().host_pages_loaded;
+    assert_eq!(Records::taken_from(world).0[2].cached_tokens, 30_000);
+    assert!((1800..=1875).contains(&loaded), "{loaded}");
 }
