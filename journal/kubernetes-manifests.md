@@ -26,3 +26,18 @@ An `emptyDir` goes with its pod. One shared volume would be simple to sum, but i
 
 `baton_workers_wanted` is a difference, and an autoscaler multiplies. Counting scraped workers would make the sum jump whenever a scrape fails, so gateways now also report the number that the difference is from, as `baton_workers_listed`.
 The gauge does not say which stage is short, and vLLM's workers cannot change theirs. So the two stages grow in a fixed ratio. A gauge for each stage would waste fewer GPUs, and is not built.
+
+## One chart
+
+There were two sets of manifests, 851 lines, in which prefill and decode differed by their names. A second model meant copying four files, and editing a fifth.
+
+| Option | |
+|---|---|
+| Kustomize | Not built. It has no loop, so each model would still be a folder of patches |
+| A chart whose table is founded by a hook | Not built. `helm install --wait` runs hooks once the replicas are ready, and they are ready only once founded |
+| A chart with an ordinary Job, named by its revision | Kept. A Job cannot be changed, and the test upgrades the image while the first is still there |
+
+The mock's gateways were a Deployment, and are now the same StatefulSet. The tests that run its command lines now need `helm`, and are skipped without it except in CI.
+
+The two autoscalers used to divide one number, a third to two thirds. With fixed roles that was wrong whenever one stage was short: one full prefill beside seven idle decodes asked for six workers fewer.
+Gateways now size each stage. Refusals are laid to the stage that has more workers short of something. That has a unit test, and has not driven an autoscaler.

@@ -127,7 +127,13 @@ tests:
       - {series: 'baton_workers_wanted{instance="a",model_name="large"}', values: 3x2}
       - {series: 'baton_workers_wanted{instance="b",model_name="large"}', values: 5x2}
       - {series: 'baton_workers_wanted{instance="a",model_name="small"}', values: -4x2}
+      - {series: 'baton_stage_workers_needed{instance="a",model_name="large",stage="decode"}', values: 9x2}
+      - {series: 'baton_stage_workers_needed{instance="b",model_name="large",stage="decode"}', values: 11x2}
     promql_expr_test:
+      - eval_time: 2m
+        expr: baton_replicas_needed
+        exp_samples:
+          - {labels: 'baton_replicas_needed{model_name="large",stage="decode"}', value: 10}
       - eval_time: 2m
         expr: baton_workers_needed
         exp_samples:

@@ -1,40 +1,57 @@
-"""The command lines of `deploy/kubernetes/vllm`, as local processes with the small model."""
+"""The command lines of the Helm chart, as local processes with the small model."""
 
 import json
+import os
+import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
 import yaml
 from clients import Json, chat
-from fleet import MODEL, PROGRAMS, SECRET, Server, Vllm, running, wait_until
+from fleet import HTTP, MODEL, PROGRAMS, SECRET, Server, Vllm, running, wait_until
 from gateway import BATON, Stream, Table, plainly
 
-MANIFESTS = Path(__file__).resolve().parents[2] / "deploy/kubernetes/vllm"
+ROOT = Path(__file__).resolve().parents[2]
+HELM = shutil.which("helm", path=f"{ROOT}/target:{os.environ['PATH']}")
+# The small model does not reason.
+MODEL_VALUES = {
+    "name": "org/Small",
+    "path": "small",
+    "maxModelLen": 1024,
+    "toolCallParser": "hermes",
+}
 ON_CPU = "--dtype float32 --enforce-eager --block-size 32 --kv-cache-memory-bytes 200000000"
 
 
-def first_object(name: str) -> Json:
-    return next(yaml.safe_load_all((MANIFESTS / f"{name}.yaml").read_text()))
+def pod_of(role: str) -> Json:
+    values = json.dumps({"zones": True, "models": [MODEL_VALUES]})
+    text = subprocess.check_output(
+        [HELM, "template", ROOT / "deploy/helm", "--values=-"], input=values.encode()
+    )
+    pods = filter(None, (it["spec"].get("template") for it in yaml.safe_load_all(text)))
+    return next(it["spec"] for it in pods if it["metadata"]["labels"].get("role") == role)
 
 
 class Container(Server):
     """It has a loopback address for its network, and the folder of logs for its volumes."""
 
-    def __init__(self, workload: str, kind: str, logs: Path) -> None:
-        [self.spec] = first_object(workload)["spec"]["template"]["spec"][kind]
+    def __init__(self, role: str, kind: str, logs: Path) -> None:
+        [self.spec] = pod_of(role)[kind]
         super().__init__(self.spec["name"], logs)
         self.url = f"http://{self.host}:{7001 if kind == 'containers' else 8100}"
         self.environment = Vllm(self.name, logs, secret=None).environment
         self.environment["PATH"] += f":{PROGRAMS}"
 
-    def prepare(self, variables: dict[str, str], renderer: Server, *flags: str) -> None:
+    def prepare(self, renderer: Server, *flags: str) -> None:
         own = {"POD_NAME": self.name, "POD_IP": self.host, "POD_ZONE": "east"}
-        variables = variables | {it["name"]: own[it["name"]] for it in self.spec.get("env", [])}
+        variables = {it["name"]: it.get("value") or own[it["name"]] for it in self.spec["env"]}
         changes = {
             "/etc/baton/": f"{self.log_file.parent}/",
             "/var/log/baton/": f"{self.log_file.parent}/",
+            "/models/small": str(MODEL),
             "0.0.0.0:": "$(POD_IP):",
-            "127.0.0.1:8101": "$(POD_IP):8101",
+            "127.0.0.1:8099": "$(POD_IP):8099",
             "127.0.0.1": renderer.host,
         } | {f"$({name})": value for name, value in variables.items()}
         for word in self.spec.get("command", ["baton"]) + self.spec["args"]:
@@ -44,10 +61,8 @@ class Container(Server):
         self.command += flags
 
 
+@pytest.mark.skipif(not HELM and "CI" not in os.environ, reason="it needs helm")
 def test_the_manifests_command_lines_serve_a_chat_and_log_its_usage(logs: Path) -> None:
-    variables = first_object("model")["data"] | {"MODEL_PATH": str(MODEL), "MAX_MODEL_LEN": "1024"}
-    # The small model does not reason.
-    variables["REASONING_PARSER"] = ""
     table, renderer = Table(logs), Container("gateway", "initContainers", logs)
     nodes = [Container(name, "containers", logs) for name in ("gateway", "prefill", "decode")]
     members = [
@@ -57,16 +72,17 @@ def test_the_manifests_command_lines_serve_a_chat_and_log_its_usage(logs: Path) 
     files = {"members": json.dumps(members), "secret": SECRET, "api-keys": "ada key"}
     for name, text in (files | {"usage.jsonl": ""}).items():
         (logs / name).write_text(text + "\n")
-    renderer.prepare(variables, renderer)
-    nodes[0].prepare(variables, renderer, table.flag, f"--members={logs}/members")
+    renderer.prepare(renderer)
+    nodes[0].prepare(renderer, table.flag, f"--members={logs}/members")
     for worker in nodes[1:]:
-        worker.prepare(variables, renderer, *ON_CPU.split())
+        worker.prepare(renderer, *ON_CPU.split())
 
     with running(table, renderer, *nodes):
         body = plainly(chat("Hi", max_tokens=5, ignore_eos=True))
-        stream = Stream(body | {"model": variables["MODEL_NAME"]}, tenant="key")
+        stream = Stream(body | {"model": MODEL_VALUES["name"]}, tenant="key")
         assert stream.insist([f"http://{nodes[0].host}:8000"]).finish_reason == "length"
         wait_until(lambda: '"ok"' in (logs / "usage.jsonl").read_text(), "its end was logged")
+        assert "vllm:num_requests_running{" in HTTP.get(f"{nodes[2].url}/engine/metrics").text
     total = json.loads(subprocess.check_output([BATON, "usage", logs / "usage.jsonl"]))
-    assert [total["tenant"], total["model"]] == ["ada", variables["MODEL_NAME"]]
+    assert [total["tenant"], total["model"]] == ["ada", MODEL_VALUES["name"]]
     assert [total["prompt_tokens"], total["answer_tokens"]] == [stream.usage["prompt_tokens"], 5]

@@ -88,6 +88,11 @@ impl Error {
         matches!(self.code, Code::Busy | Code::Unavailable)
     }
 
+    /// Its message, unless that was made for this request, and so may quote its body.
+    pub(crate) fn reason(&self) -> Option<&'static str> {
+        if let Cow::Borrowed(message) = self.message { Some(message) } else { None }
+    }
+
     pub const STALE_CANCEL: Self =
         Code::Unavailable.because("This gateway was held up before it answered. Cancel it again.");
     pub const BUSY: Self = Code::Busy.because("The fleet is at capacity. Try again shortly.");

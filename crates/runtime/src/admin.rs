@@ -1,4 +1,4 @@
-//! The admin port: `/metrics`, `/health`, `/in-service`, `/status` and `/fault`.
+//! The admin port: `/metrics`, `/engine/metrics`, `/health`, `/in-service`, `/status` and `/fault`.
 //!
 //! It asks for no key, and shares the node's thread and files. So it has a fixed number of
 //! connections, one request on each, and a fixed part of the time.
@@ -24,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
+use crate::client::Server;
 use crate::{Driver, Metrics, Mutex, Secret, Shell, Trouble, WIRE_VERSION, frame, net};
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -54,6 +55,11 @@ pub trait Admin: Shell {
     /// Whether a balancer with one list for every route should send it anything.
     fn is_in_service(&self) -> bool {
         self.readiness().is_ok()
+    }
+
+    /// A server that only this node can reach, and whose metrics it passes on.
+    fn engine(&self) -> Option<Server> {
+        None
     }
 
     /// Starts the fault that `json` describes. `None` if this node takes no faults.
@@ -134,6 +140,7 @@ async fn answer<S: Admin>(
             metrics.build_info(build);
             respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())
         }
+        (&Method::GET, "/engine/metrics") => relay_metrics(driver.inspect(|it| it.engine())).await,
         (&Method::GET, "/status") => {
             let (mut status, reason) =
                 (driver.with(|shell, now| shell.status(now)), readiness(&driver).err());
@@ -169,6 +176,15 @@ async fn answer<S: Admin>(
     })
 }
 
+/// They have a path of their own, since a gateway's series have the same names, and would be counted twice.
+async fn relay_metrics(engine: Option<Server>) -> Response<Full<Bytes>> {
+    let Some(engine) = engine else { return say(StatusCode::NOT_FOUND, "this node has no vLLM") };
+    match timeout(BODY_TIMEOUT, engine.call("/metrics", None)).await {
+        Ok(Ok((status, text))) => respond(status, PROMETHEUS_TEXT, text),
+        _ => say(StatusCode::BAD_GATEWAY, "its vLLM does not answer"),
+    }
+}
+
 async fn inject<S: Admin>(body: Incoming, driver: &Driver<S>) -> Response<Full<Bytes>> {
     let Ok(Ok(body)) = timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES_MAX).collect()).await
     else {
@@ -185,7 +201,11 @@ fn say(status: StatusCode, line: &str) -> Response<Full<Bytes>> {
     respond(status, "text/plain; charset=utf-8", format!("{line}\n"))
 }
 
-fn respond(status: StatusCode, content_type: &str, body: String) -> Response<Full<Bytes>> {
+fn respond(
+    status: StatusCode,
+    content_type: &str,
+    body: impl Into<Bytes>,
+) -> Response<Full<Bytes>> {
     let response = Response::builder().status(status).header(CONTENT_TYPE, content_type);
-    response.body(body.into()).expect("the content types are valid")
+    response.body(Full::new(body.into())).expect("the content types are valid")
 }

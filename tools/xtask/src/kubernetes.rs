@@ -1,10 +1,11 @@
-//! Applies the manifests to a real API server on loopback, under the `restricted` pod security level.
+//! Installs the chart on a real API server on loopback, under the `restricted` pod security level.
 //!
 //! Kubernetes' own controllers make the pods. There is no kubelet, so none of them runs.
 
 use std::fs::{self, File};
 use std::io::Read;
 use std::net::TcpListener;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::thread::sleep;
@@ -16,10 +17,10 @@ use tempfile::TempDir;
 use crate::{cache, run_command};
 
 const VERSION: &str = "1.34.3";
+const HELM_VERSION: &str = "4.2.0";
 
-/// Each fleet's namespace, and the files that the docs say to apply.
-const FLEETS: [(&str, &[&str]); 2] =
-    [("fake", &["."]), ("vllm", &["etcd.yaml", "ids.yaml", "network.yaml", "vllm"])];
+/// Each fleet's namespace, its values, and how many workloads it has.
+const FLEETS: [(&str, &str, usize); 2] = [("fake", "values.yaml", 5), ("vllm", "example.yaml", 7)];
 
 const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
 
@@ -29,15 +30,13 @@ const PATIENCE: Duration = Duration::from_secs(180);
 pub fn test() -> Result<()> {
     let cluster = Cluster::start(install()?)?;
     let node = r#"{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "one"}}"#;
-    cluster.apply("default", &cluster.write("node.json", node)?)?;
+    cluster.apply("default", "node.json", node)?;
     cluster.kubectl(&format!("label node one {ZONE_LABEL}=east"))?;
-    for (namespace, files) in FLEETS {
+    for (namespace, values, count) in FLEETS {
         cluster.create_restricted_namespace(namespace)?;
-        for file in files {
-            cluster.apply(namespace, &Path::new("deploy/kubernetes").join(file))?;
-        }
+        cluster.helm(&format!("install -n {namespace}"), values)?;
         let workloads = cluster.kubectl(&format!("-n {namespace} get deploy,sts -o name"))?;
-        ensure!(workloads.lines().count() == 5, "a fleet has five workloads, not {workloads}");
+        ensure!(workloads.lines().count() == count, "it has {count} workloads, not {workloads}");
         for workload in workloads.lines() {
             let pods = format!("-n {namespace} get {workload} -o jsonpath={{.status.replicas}}");
             cluster
@@ -46,6 +45,8 @@ pub fn test() -> Result<()> {
         }
         check_table(&cluster, namespace)?;
     }
+    // A Job's image cannot be changed, nor a workload's selector.
+    cluster.helm("upgrade -n vllm --set images.baton=next", "example.yaml")?;
     check_zone(&cluster)?;
     check_refusals(&cluster)
 }
@@ -75,13 +76,15 @@ fn check_zone(cluster: &Cluster) -> Result<()> {
 
 /// Proves that the test can fail, by spoiling etcd's manifest.
 fn check_refusals(cluster: &Cluster) -> Result<()> {
-    let good = fs::read_to_string("deploy/kubernetes/etcd.yaml")?;
+    let good = cluster.helm("template --show-only templates/etcd.yaml", "values.yaml")?;
+    let typo = cluster.helm("template --set models[0].name=a,models[0].gpu=2", "values.yaml");
+    ensure!(typo.is_err_and(|it| it.to_string().contains("'gpu'")), "an unknown value was taken");
     cluster.create_restricted_namespace("bad")?;
     for (from, to, complaint) in [
         ("allowPrivilegeEscalation: false", "allowPrivilegeEscalation: true", "PodSecurity"),
         ("readinessProbe", "readinesProbe", "readinesProbe"),
     ] {
-        match cluster.apply("bad", &cluster.write("bad.yaml", &good.replace(from, to))?) {
+        match cluster.apply("bad", "bad.yaml", &good.replace(from, to)) {
             Err(error) if error.to_string().contains(complaint) => println!("`{to}` is refused"),
             outcome => bail!("`{to}` was not refused as it should be: {outcome:?}"),
         }
@@ -93,7 +96,7 @@ fn check_refusals(cluster: &Cluster) -> Result<()> {
 
 /// Returns the directory of the programs. They take 650 MB, so every checkout shares one copy.
 pub fn install() -> Result<PathBuf> {
-    let home = cache()?.join(format!("kubernetes-{VERSION}"));
+    let home = cache()?.join(format!("kubernetes-{VERSION}-{HELM_VERSION}"));
     fs::create_dir_all(&home)?;
     let lock = File::create(home.join("lock"))?;
     lock.lock()?;
@@ -111,9 +114,15 @@ pub fn install() -> Result<PathBuf> {
         create
             .arg(&prefix)
             .args(["server", "client"].map(|it| format!("kubernetes-{it}={VERSION}")));
-        run_command(create.args(["etcd", "openssl"]))?;
+        run_command(
+            create.args(["etcd", "openssl"]).arg(format!("kubernetes-helm={HELM_VERSION}")),
+        )?;
         fs::write(installed, "")?;
     }
+    // The tests that run the chart's command lines look here first.
+    fs::create_dir_all("target")?;
+    _ = fs::remove_file("target/helm");
+    symlink(prefix.join("bin/helm"), "target/helm")?;
     Ok(prefix.join("bin"))
 }
 
@@ -161,10 +170,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn write(&self, name: &str, text: &str) -> Result<PathBuf> {
-        let path = self.files.path().join(name);
-        fs::write(&path, text)?;
-        Ok(path)
+    fn write(&self, name: &str, text: &str) -> Result<()> {
+        Ok(fs::write(self.files.path().join(name), text)?)
     }
 
     /// With no environment, so that nothing can lead it to another cluster.
@@ -183,31 +190,25 @@ impl Cluster {
     }
 
     fn kubectl(&self, arguments: &str) -> Result<String> {
-        self.run_kubectl(arguments, |command| command)
+        output(&mut self.client("kubectl", &format!("--warnings-as-errors {arguments}")))
     }
 
-    fn run_kubectl(
-        &self,
-        arguments: &str,
-        more: impl FnOnce(&mut Command) -> &mut Command,
-    ) -> Result<String> {
-        let mut kubectl = self.command("kubectl");
-        kubectl.args(["--kubeconfig=config", "--warnings-as-errors"]).args(arguments.split(' '));
-        let output = more(&mut kubectl).output()?;
-        ensure!(
-            output.status.success(),
-            "kubectl {arguments}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(String::from_utf8(output.stdout)?.trim().into())
+    fn helm(&self, arguments: &str, values: &str) -> Result<String> {
+        let (chart, mut helm) =
+            (Path::new("deploy/helm").canonicalize()?, self.client("helm", arguments));
+        output(helm.arg("baton").arg(&chart).arg("--values").arg(chart.join(values)))
     }
 
-    fn apply(&self, namespace: &str, file: &Path) -> Result<()> {
-        let (apply, file) = (
-            format!("-n {namespace} apply --server-side --validate=strict -f"),
-            file.canonicalize()?,
-        );
-        self.run_kubectl(&apply, |command| command.arg(file)).map(drop)
+    fn client(&self, program: &str, arguments: &str) -> Command {
+        let mut client = self.command(program);
+        client.arg("--kubeconfig=config").args(arguments.split(' '));
+        client
+    }
+
+    fn apply(&self, namespace: &str, name: &str, text: &str) -> Result<()> {
+        self.write(name, text)?;
+        self.kubectl(&format!("-n {namespace} apply --server-side --validate=strict -f {name}"))
+            .map(drop)
     }
 
     fn create_restricted_namespace(&self, name: &str) -> Result<()> {
@@ -245,6 +246,14 @@ impl Drop for Cluster {
             _ = process.wait();
         }
     }
+}
+
+/// A warning fails it too: that is all that a workload gets whose pods would be refused.
+fn output(command: &mut Command) -> Result<String> {
+    let output = command.output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success() && !complaint.contains("Warning"), "{command:?}: {complaint}");
+    Ok(String::from_utf8(output.stdout)?.trim().into())
 }
 
 fn free_ports() -> Result<[u16; 3]> {

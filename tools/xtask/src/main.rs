@@ -27,7 +27,7 @@ usage: cargo xtask TASK
   test-rdma         test --transport rdma on Soft-RoCE, in guests under QEMU; an argument picks tests
   test-upgrade      roll a loaded fleet to a build with new fields and messages, and back
   test-second-fleet build the last release from history, and replace a loaded fleet of it with this tree's
-  test-kubernetes   apply the manifests to a real API server, from conda-forge, at the `restricted` level
+  test-kubernetes   install the chart on a real API server, from conda-forge, at the `restricted` level
   lanes             run the table of stages on standard input, for .ci/run
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle

@@ -68,6 +68,9 @@ pub struct NodeStatus {
     /// Of its second tier, in host memory: `free` and `cached`.
     pub host_pages: BTreeMap<String, u64>,
     pub tokens: f64,
+    /// Of the prompts that a gateway has answered, and those of them that were cached.
+    pub prompt_tokens: f64,
+    pub cached_tokens: f64,
     /// It is a replica, and its disk has no table.
     pub has_empty_disk: bool,
     /// Only a gateway has this.
@@ -382,6 +385,8 @@ impl Contact {
             stale_writes_refused: metrics.get(STALE_WRITES_REFUSED),
             seal_failures: metrics.get(SEAL_FAILURES),
             outcomes: metrics.by_label("baton_requests_total", "outcome"),
+            prompt_tokens: metrics.get("vllm:prefix_cache_queries_total"),
+            cached_tokens: metrics.get("vllm:prefix_cache_hits_total"),
             first_tokens: metrics.by_label("vllm:time_to_first_token_seconds_bucket", "le"),
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());

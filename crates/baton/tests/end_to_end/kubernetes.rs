@@ -1,36 +1,47 @@
-//! The manifests, as far as they can be tried without a cluster.
+//! The chart's manifests, as far as they can be tried without a cluster.
 
 use std::fs;
 use std::iter::repeat_n;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
-use std::path::PathBuf;
 use std::process::Command;
 
 use baton_lab::fleet::{Signal, call_admin, signal};
 use hyper::Version;
 use serde_json::Value;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::support::{
     BATON, Background, Chat, DEPLOY, Gateway, Lone, SECRET, baton, installed, output, own_loopback,
-    wait_until,
+    skip_for_want_of, wait_until,
 };
 
-/// The fake model's. Those for vLLM are run by `python/tests/test_manifests.py`.
-fn manifests() -> impl Iterator<Item = PathBuf> {
-    let entries = fs::read_dir(format!("{DEPLOY}/kubernetes")).unwrap();
-    entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file())
+/// `cargo xtask test-kubernetes` installs it there.
+fn helm() -> Command {
+    let own = format!("{DEPLOY}/../target/helm");
+    Command::new(if fs::exists(&own).unwrap() { &own } else { "helm" })
+}
+
+fn lacks_helm() -> bool {
+    helm().arg("version").output().inspect_err(|_| skip_for_want_of("helm")).is_err()
+}
+
+fn manifests(values: &str) -> NamedTempFile {
+    let (chart, file) = (format!("{DEPLOY}/helm"), NamedTempFile::with_suffix(".yaml").unwrap());
+    let values = format!("--values={chart}/{values}");
+    fs::write(&file, output(helm().args(["template", &chart, &values]))).unwrap();
+    file
 }
 
 fn list(value: &Value) -> impl Iterator<Item = &Value> {
     value.as_array().into_iter().flatten()
 }
 
+/// With the fake model. `python/tests/test_manifests.py` runs those for vLLM.
 fn spec_of(workload: &str) -> Value {
     const TO_JSON: &str = "import json, sys, yaml
 print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(path))]))";
     let mut python = Command::new(installed("python"));
-    let objects = output(python.args(["-c", TO_JSON]).args(manifests()));
+    let objects = output(python.args(["-c", TO_JSON]).arg(manifests("values.yaml").path()));
     let objects: Value = serde_json::from_str(&objects).unwrap();
     let is_it =
         |it: &&Value| it["spec"]["template"].is_object() && it["metadata"]["name"] == workload;
@@ -53,9 +64,9 @@ fn replica_ip(etcd: Ipv4Addr, ordinal: u8) -> Ipv4Addr {
 fn start_table(etcd: Ipv4Addr) -> Vec<Pod> {
     let start = |ordinal| Pod::start("baton-ids", replica_ip(etcd, ordinal), etcd);
     let pods = Vec::from_iter((0..replicas("baton-ids")).map(start));
-    // It runs again at each `kubectl apply`.
+    // It runs again at each `helm upgrade`.
     for _ in 0..2 {
-        Pod::start("baton-ids-init", etcd, etcd).process.wait_for_success();
+        Pod::start("baton-ids-init-1", etcd, etcd).process.wait_for_success();
     }
     for pod in &pods {
         assert!(pod.passes("startupProbe"));
@@ -128,19 +139,27 @@ impl Pod {
 
 #[test]
 fn the_manifests_fit_the_schemas_of_kubernetes() {
+    if lacks_helm() {
+        return;
+    }
     let mut validate = Command::new(installed("kubernetes-validate"));
-    let said = output(validate.arg("--strict").args(manifests()));
+    let files = ["values.yaml", "example.yaml"].map(manifests);
+    let said = output(validate.arg("--strict").args(files.iter().map(NamedTempFile::path)));
     // It only warns of a kind that it does not know.
     assert!(said.contains("passed") && !said.contains("WARN"), "{said}");
 }
 
 #[test]
 fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
+    if lacks_helm() {
+        return;
+    }
     let [a, b, c, _] = own_loopback().octets();
     let ip = |host| Ipv4Addr::new(a, b, c, host);
     let etcd = Pod::start("baton-etcd", ip(1), ip(1));
     let (table, gateways) = (start_table(etcd.ip), usize::from(replicas("baton-gateway")));
-    let workloads = repeat_n("baton-gateway", gateways).chain(["baton-prefill", "baton-decode"]);
+    let workloads = repeat_n("baton-gateway", gateways)
+        .chain(["baton-prefill-baton-fake", "baton-decode-baton-fake"]);
     let mut pods =
         Vec::from_iter(workloads.zip(2..).map(|(it, host)| Pod::start(it, ip(host), etcd.ip)));
     wait_until("etcd", || etcd.passes("readinessProbe"));
@@ -167,6 +186,9 @@ fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
 
 #[test]
 fn a_gateway_stays_in_the_service_for_cancels_while_it_has_no_worker() {
+    if lacks_helm() {
+        return;
+    }
     let [a, b, c, _] = own_loopback().octets();
     let ip = |host| Ipv4Addr::new(a, b, c, host);
     let etcd = Pod::start("baton-etcd", ip(1), ip(1));
@@ -174,7 +196,7 @@ fn a_gateway_stays_in_the_service_for_cancels_while_it_has_no_worker() {
     let gateway = Pod::start("baton-gateway", ip(2), etcd.ip);
     wait_until("the admin port", || gateway.passes("livenessProbe"));
     assert!(!gateway.passes("readinessProbe"));
-    let workers = [("baton-prefill", 3), ("baton-decode", 4)]
+    let workers = [("baton-prefill-baton-fake", 3), ("baton-decode-baton-fake", 4)]
         .map(|(workload, host)| Pod::start(workload, ip(host), etcd.ip));
     wait_until("it to be in service", || gateway.passes("readinessProbe"));
 

@@ -35,6 +35,7 @@ def held_writes_are_refused_or_waited_for(page):
     expect(page.locator("#first-token b")).to_have_text(ABOVE_ZERO)
     expect(page.locator("#refused")).to_contain_text(" 0 seals broken")
 
+    expect(page.locator("#summary")).to_contain_text(re.compile(r" [1-9]\d?% cache hits"))
     press(page, "Hold writes in mid-copy")
     expect(page.locator("#quarantined b")).to_have_text(ABOVE_ZERO)
     expect(page.locator("#held")).to_contain_text("the NIC's word")

@@ -37,6 +37,7 @@ fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
     let (root, stages) = spans.split_last().unwrap();
     assert_eq!(root["parentSpanId"], "00f067aa0ba902b7");
     assert!(root["attributes"].to_string().contains(chat.id()));
+    assert!(root["attributes"].to_string().contains("gen_ai.usage.cache_read.input_tokens"));
     let names = Value::from_iter(stages.iter().map(|span| span["name"].clone()));
     assert!(names.to_string().ends_with(r#""reserve","prefill","transfer","decode"]"#), "{names}");
     assert_eq!(names[0], "render");
@@ -86,6 +87,10 @@ fn the_log_names_the_request_and_the_node_and_keeps_prompts_and_keys_out() {
     api.assert_answers(&answered);
     let line = line_about(&answered);
     assert_eq!([&line["level"], &line["node"]], ["DEBUG", "edge"]);
+    assert_eq!(line["cached_tokens"], 0);
+    let conflicting = private(3).header("x-request-id", answered.id());
+    assert_eq!(api.ask(&conflicting).ending, "conflict");
+    wait_for("its reason", || node.log().find(r#""reason":"This request ID was used with"#));
 
     // Its client is told what could not be parsed.
     let malformed = private(2).with("messages", "private words");

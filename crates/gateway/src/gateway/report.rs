@@ -37,7 +37,8 @@ impl Gateway {
         metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(router.are_transfers_stalled(now)));
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, router.count_doing(stage))));
         metrics.gauge("workers_listed", "Workers on the fleet's list, whether or not this gateway uses them", router.workers_listed());
-        metrics.gauge("workers_wanted", "How many more workers the model needs, or could spare if negative", router.workers_wanted());
+        metrics.gauge("workers_wanted", "How many more workers the model needs, or could spare if negative", router.workers_wanted(now));
+        metrics.gauges("stage_workers_needed", "stage", "How many workers should be started for each stage", ["prefill", "decode"].into_iter().zip(router.workers_needed(now).map(|it| it.1)));
         metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", router.shortages(now));
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", unhealthy);
         metrics.counters("page_bytes", "path", "Bytes of pages that workers have sent for this gateway", [("within_a_zone", router.page_bytes.within_a_zone), ("across_zones", router.page_bytes.across_zones)]);
@@ -56,7 +57,7 @@ impl Gateway {
                 "name": card.name,
                 "reason": (!router.is_ready()).then(|| router.describe_workers()),
                 "requests_open": self.requests.count_of(id),
-                "workers_wanted": router.workers_wanted(),
+                "workers_wanted": router.workers_wanted(now),
                 "ttft_objective_ms": objective.base.as_millis() as u64,
             })
         });

@@ -141,7 +141,7 @@ fn a_conversation_keeps_to_its_decode_until_that_is_much_the_busier() {
 #[test]
 fn workers_that_are_full_of_batch_work_are_idle_to_interactive_requests_and_to_an_autoscaler() {
     let mut router = idle_fleet(true);
-    let (wanted, decode) = (router.workers_wanted(), decode_of(&router, 1));
+    let (wanted, decode) = (router.workers_wanted(NOW), decode_of(&router, 1));
     let mut demand = demand_of(1);
     demand.account.class = Class::Batch;
     let batch = BatchLoad { streams: 99, tokens: 100_000, decode_share: 1.2, ..Default::default() };
@@ -150,7 +150,7 @@ fn workers_that_are_full_of_batch_work_are_idle_to_interactive_requests_and_to_a
         router.handle_reply(NOW, route.decode, &Reply::Load(load));
         router.refused(NOW, route.decode, Role::Decode, Refusal::Busy, &demand);
         router.overload.batch.count(demand.tokens, false);
-        assert_eq!((router.workers_wanted(), decode_of(&router, 1)), (wanted, decode));
+        assert_eq!((router.workers_wanted(NOW), decode_of(&router, 1)), (wanted, decode));
     }
     assert!(wanted < 0 && router.shortages(NOW).iter().all(|&(_, count)| count == 0));
 }
@@ -238,4 +238,19 @@ fn an_elastic_worker_proves_its_path_with_another_and_with_itself_only_if_it_is_
     assert_eq!((alone.is_ready(), pullers_of_sample(&mut alone, only)), (false, vec![only]));
     alone.handle_reply(NOW, only, &unreached(Some(true)));
     assert_eq!((alone.is_ready(), pullers_of_sample(&mut alone, only)), (true, vec![]));
+}
+
+#[test]
+fn with_fixed_roles_only_the_stage_that_is_short_is_asked_to_grow() {
+    let sizes = |is_elastic: bool| {
+        let mut router = idle_fleet_of(7, true);
+        for link in router.links.iter_mut() {
+            link.node.info.as_mut().unwrap().capabilities.is_elastic = is_elastic;
+            let prefill_share = f32::from(link.member.role == Role::Prefill);
+            link.node.report(NOW, Load { free_tokens: 100_000, prefill_share, ..Load::default() });
+        }
+        (router.workers_wanted(NOW), router.workers_needed(NOW))
+    };
+    assert_eq!(sizes(false), (1, [(1, 2), (7, 1)]));
+    assert_eq!(sizes(true), (-6, [(1, 1), (7, 1)]));
 }

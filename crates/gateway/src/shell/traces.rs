@@ -44,8 +44,8 @@ pub struct FinishedTrace {
 /// A trace waits in a queue that is charged to nobody, so this can hold nothing on the heap.
 #[derive(Clone, Copy)]
 pub enum Outcome {
-    Answered { prompt_tokens: u32, completion_tokens: u32 },
-    Failed(Code),
+    Answered { prompt_tokens: u32, cached_tokens: u32, completion_tokens: u32 },
+    Failed { code: Code, param: Option<&'static str>, reason: Option<&'static str> },
 }
 
 pub struct Tracer {
@@ -103,10 +103,12 @@ impl Tracer {
 impl Outcome {
     pub(super) fn of(last: &Update) -> Option<Self> {
         match *last {
-            Update::Finished(Ending { prompt_tokens, completion_tokens, .. }) => {
-                Some(Self::Answered { prompt_tokens, completion_tokens })
+            Update::Finished(Ending {
+                prompt_tokens, cached_tokens, completion_tokens, ..
+            }) => Some(Self::Answered { prompt_tokens, cached_tokens, completion_tokens }),
+            Update::Failed(ref error @ Error { code, param, .. }) => {
+                Some(Self::Failed { code, param, reason: error.reason() })
             }
-            Update::Failed(Error { code, .. }) => Some(Self::Failed(code)),
             Update::Paused
             | Update::Skipped(_)
             | Update::Start(_)

@@ -59,13 +59,17 @@ fn root(finished: &FinishedTrace) -> Span {
         text("gen_ai.request.id", &finished.request_id),
     ];
     match finished.outcome {
-        Some(Outcome::Answered { prompt_tokens, completion_tokens }) => attributes.extend([
-            text("baton.outcome", "ok"),
-            number("gen_ai.usage.input_tokens", prompt_tokens),
-            number("gen_ai.usage.output_tokens", completion_tokens),
-        ]),
-        Some(Outcome::Failed(code)) => {
+        Some(Outcome::Answered { prompt_tokens, cached_tokens, completion_tokens }) => attributes
+            .extend([
+                text("baton.outcome", "ok"),
+                number("gen_ai.usage.input_tokens", prompt_tokens),
+                number("gen_ai.usage.cache_read.input_tokens", cached_tokens),
+                number("gen_ai.usage.output_tokens", completion_tokens),
+            ]),
+        Some(Outcome::Failed { code, param, reason }) => {
             attributes.push(text("baton.outcome", code.as_str()));
+            attributes.extend(param.map(|it| text("baton.param", it)));
+            attributes.extend(reason.map(|it| text("baton.reason", it)));
             if code != Code::Cancelled {
                 attributes.push(text("error.type", code.as_str()));
                 status = Some(json!({"code": FAILED}));

@@ -397,6 +397,10 @@ impl Admin for WorkerShell {
         self.callers.verdict()
     }
 
+    fn engine(&self) -> Option<Server> {
+        Some(self.vllm.clone())
+    }
+
     fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {
         for sidecar in self.sidecars.iter().filter(|_| self.allow_faults) {
             let (sidecar, json) = (sidecar.clone(), json.to_vec());

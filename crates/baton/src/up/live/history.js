@@ -30,6 +30,8 @@ export function sample(nodes, at) {
   gains.errors = gains.busy + sum(FAILURES, code => gains.failures[code]);
   gains.moved = gained(node => node.streams_moved);
   gains.tokens = gained(node => node.tokens);
+  gains.prompted = gained(node => node.prompt_tokens);
+  gains.cached = gained(node => node.cached_tokens);
   gains.refused = gained(node => node.stale_writes_refused);
   // Carried on from the last sample, so that they outlive a node that restarts.
   const total = (name, figure) =>
@@ -53,6 +55,7 @@ export function sample(nodes, at) {
     lateErrors: sum(samples, it => (it.at > at - TROUBLE_MS ? it.errors : 0)),
     refusedRate: rate('refused'),
     tokenRate: rate('tokens'),
+    hitRate: sum(samples, it => it.cached) / sum(samples, it => it.prompted),
     firstTokenMs: p99(recent) * 1000,
     quarantined: sum(nodes, node => node.pages.quarantined),
   });

@@ -66,6 +66,7 @@ function draw(fleet) {
     `${nodes.filter(node => node.health === 'ready').length} of ${nodes.length} nodes ready`,
     `${number(sum(nodes, node => node.streams))} streams`,
     `${number(now.tokenRate)} tokens/s`,
+    ...(Number.isNaN(now.hitRate) ? [] : [`${Math.round(100 * now.hitRate)}% cache hits`]),
   ].join(' · ');
   $('form').dataset.fake = fleet.fake;
   if (fleet.fake) $('#ending').textContent ||= 'The model is a fake, so its words are too.';

@@ -22,6 +22,6 @@ spec:
         - {port: http}
     - from:
         - namespaceSelector:
-            matchLabels: {kubernetes.io/metadata.name: monitoring}
+            matchLabels: {kubernetes.io/metadata.name: {{ quote .Values.monitoringNamespace }}}
       ports:
         - {port: admin}

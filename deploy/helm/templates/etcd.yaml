@@ -1,5 +1,5 @@
 # One etcd with no volume is enough: requests never wait for it, and nodes register again if it comes
-# back empty. Only a node that is starting needs it. If that matters, use a cluster of your own.
+# back empty. Only a node that is starting needs it.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: baton-etcd}
@@ -19,7 +19,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: etcd
-          image: etcd:3.5 # Name your own copy.
+          image: {{ quote .Values.images.etcd }}
           command: [etcd]
           args:
             - --data-dir=/data/etcd
@@ -31,10 +31,7 @@ spec:
             httpGet: {path: /health, port: 2379}
           resources:
             requests: {cpu: 250m, memory: 512Mi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+          {{- include "baton.restricted" . | nindent 10 }}
           volumeMounts:
             - {name: data, mountPath: /data}
       volumes:
