@@ -144,6 +144,7 @@ impl Running {
     }
 }
 
+/// A spare copy does not count: it is evicted first, and would not be handed on.
 fn has(name: BlockHash, cache: &Cache<impl Memory>, host: &HostTier) -> bool {
-    cache.find(name).is_some() || host.has(name)
+    cache.find(name).is_some_and(|it| !cache.pool.is_spare(it)) || host.has(name)
 }

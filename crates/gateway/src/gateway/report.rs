@@ -38,7 +38,7 @@ impl Gateway {
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, router.count_doing(stage))));
         metrics.gauge("workers_listed", "Workers on the fleet's list, whether or not this gateway uses them", router.workers_listed());
         metrics.gauge("workers_wanted", "How many more workers the model needs, or could spare if negative", router.workers_wanted(now));
-        metrics.gauges("stage_workers_needed", "stage", "How many workers should be started for each stage", ["prefill", "decode"].into_iter().zip(router.workers_needed(now).map(|it| it.1)));
+        metrics.gauges("stage_workers_needed", "stage", "How many workers should be started for each stage", ["prefill", "decode"].into_iter().zip(router.workers_needed(now).map(|it| it.1 as usize)));
         metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", router.shortages(now));
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", unhealthy);
         metrics.counters("page_bytes", "path", "Bytes of pages that workers have sent for this gateway", [("within_a_zone", router.page_bytes.within_a_zone), ("across_zones", router.page_bytes.across_zones)]);
