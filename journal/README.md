@@ -131,6 +131,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Pulling pages before they exist, and from a running stream](pulling-early.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)
 - [One rule for every kind of cache](one-rule-for-every-cache.md)
+- [Images and adapters, named by their bytes](images-and-adapters.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 - [Baton writes its own rules, and llguidance matches them](llguidance.md)
 - [Four known issues that no parser can fix](what-no-parser-can-tell.md)

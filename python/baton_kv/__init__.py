@@ -5,9 +5,12 @@ cuts        which blocks are handed off, for every kind of cache
 saves       when they go to the pool
 loads       when decode asks for them, and why it computes a prompt again
 names       what a page is called
+media       a name for each image, by its bytes
+adapters    one for each LoRA adapter, by its files
 layout      what two ranks must agree on
 weights     a name for the weights, which is part of that
 support     what the connector refuses to start with
+refusals    how such a reason gets to be vLLM's last line
 versions    the versions of vLLM that it works with
 params      what counts of a client's `kv_transfer_params`
 hooks       the functions of vLLM's that it wraps
@@ -23,6 +26,7 @@ Only for Baton's own gateway and worker:
 
 link        the socket on which the engine takes the worker's orders, and reports each step
 jobs        those orders and reports in vLLM's terms
+images      a prompt's images, from its renderer to its engines
 chunks      how far each prompt may advance
 cached      what the engine's blocks and its pool have, by the gateway's names
 secret      what a worker must prove to use the link
@@ -41,6 +45,7 @@ subschemas  a JSON schema's references and choices, taken apart
 lark        those rules as text
 """
 
+import sys
 import time
 
 # vLLM loads its plugins before it reads any weights.
@@ -51,10 +56,15 @@ def register() -> None:
     """vLLM calls this in each of its processes. It imports the connector only if that is used."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from . import hooks, versions
+    from . import hooks, media, refusals, versions
 
     KVConnectorFactory.register_connector("BatonConnector", "baton_kv.connector", "BatonConnector")
+    # Dynamo's worker raises an error for a connector that it has not listed. It need only pass the handle on.
+    if dynamo := sys.modules.get("dynamo.vllm.kv_connector_protocols"):
+        dynamo.KV_CONNECTOR_PROTOCOLS.setdefault("BatonConnector", dynamo.NixlConnectorProtocol)
+    refusals.check_flags_first()
     # Any other version is refused when it asks for the connector, and otherwise left alone.
     if versions.is_accepted():
         hooks.render_every_prompt()
         hooks.refuse_fatal_prompts()
+        media.name_items_by_their_bytes()

@@ -23,6 +23,11 @@ Slots = dict[int, int | None]
 _chains: WeakKeyDictionary[Request, list[bytes]] = WeakKeyDictionary()
 
 
+def mark_of(image: str) -> int:
+    """In the gateway's names, this stands for the first token of the image with that name."""
+    return int(image[-8:], 16)
+
+
 def label(request: Request, end: int, group: int) -> int | None:
     """A job's `cache_salt` is the name of its first block, and each next name follows from the last."""
     if not request.request_id.startswith(JOB_PREFIX) or end % NAMED_TOKENS:
@@ -31,6 +36,9 @@ def label(request: Request, end: int, group: int) -> int | None:
         chain = _chains[request] = [bytes.fromhex(request.cache_salt or "")]
     for start in range(len(chain) * NAMED_TOKENS, end, NAMED_TOKENS):
         ids = array("I", request.all_token_ids[start : start + NAMED_TOKENS])
+        for it in request.mm_features:
+            if 0 <= (place := it.mm_position.offset - start) < NAMED_TOKENS:
+                ids[place] = mark_of(it.identifier)
         chain.append(blake3(ids.tobytes(), key=chain[-1] + bytes(16)).digest(16))
     return int.from_bytes(chain[end // NAMED_TOKENS - 1][:8], "little") ^ group
 

@@ -24,6 +24,8 @@ class Chunks:
         # The streams that steps leave out. One that is paused would hold up all that wait behind it.
         self._held: set[Request] = set()
         self._lacked_blocks = False
+        # Of the cache that holds an image's embeddings until all of its tokens have been computed.
+        self._lacked_room = False
         # It has this name from 0.36 on.
         name = "_clip_prefill_chunk_end"
         name = name if hasattr(scheduler, name) else "_reserve_prefill_lookahead"
@@ -31,6 +33,12 @@ class Chunks:
         is_ready = find(scheduler, "_handle_blocked_waiting_request", "request")
         plan = find(scheduler, "schedule")
         allocate = find(scheduler.kv_cache_manager, "allocate_slots")
+        has_room = find(scheduler.encoder_cache_manager, "can_allocate")
+        config = scheduler.vllm_config
+        # Attention within an image may look ahead.
+        keeps_images_whole = (
+            config.scheduler_config.disable_chunked_mm_input or config.model_config.is_mm_prefix_lm
+        )
         # A recurrent state is kept only at the end of a block.
         is_recurrent = scheduler.need_mamba_block_aligned_split
         step = getattr(scheduler, "prefill_chunk_alignment", 1)
@@ -44,7 +52,12 @@ class Chunks:
             allowed = allowed if self._lent is None else min(allowed, self._lent)
             # On a CPU, a first step of one token ends the engine of some recurrent models.
             end = max(computed + allowed, 2)
-            tokens = min(wanted, end + -end % step - computed)
+            end += -end % step
+            for it in request.mm_features if keeps_images_whole else ():
+                if it.mm_position.offset < end:
+                    end = max(end, it.mm_position.offset + it.mm_position.length)
+                    end += -end % step
+            tokens = min(wanted, end - computed)
             # vLLM may forbid a chunk to end just before its prompt does.
             return allowed and (clip(request, computed, tokens) or clip(request, computed, wanted))
 
@@ -53,8 +66,13 @@ class Chunks:
             self._lacked_blocks |= blocks is None
             return blocks
 
+        def can_allocate(*arguments: Any, **named: Any) -> Any:
+            can = has_room(*arguments, **named)
+            self._lacked_room |= not can
+            return can
+
         def schedule(*arguments: Any, **named: Any) -> Any:
-            self._lacked_blocks = False
+            self._lacked_blocks = self._lacked_room = False
             output = plan(*arguments, **named)
             for request in self._under_way:
                 tokens = output.num_scheduled_tokens.get(request.request_id, 0)
@@ -62,6 +80,7 @@ class Chunks:
             return output
 
         setattr(scheduler, name, clip_chunk)
+        scheduler.encoder_cache_manager.can_allocate = can_allocate
         scheduler._handle_blocked_waiting_request = lambda it: self._may_run(it) and is_ready(it)
         scheduler.kv_cache_manager.allocate_slots, scheduler.schedule = allocate_slots, schedule
 
@@ -89,7 +108,8 @@ class Chunks:
         scheduler = self._scheduler
         others = (it for it in scheduler.requests.values() if it.status != RequestStatus.RUNNING)
         is_full = len(scheduler.running) >= scheduler.max_num_active_reqs
-        return self._lacked_blocks or (is_full and any(map(self._may_run, others)))
+        is_in_the_way = self._lacked_blocks or (self._lacked_room and request.has_encoder_inputs)
+        return is_in_the_way or (is_full and any(map(self._may_run, others)))
 
     def take_ended(self) -> list[tuple[Request, dict[str, object]]]:
         """The prompts whose chunks have ended since the last call, each with its event."""

@@ -26,6 +26,8 @@ RUNNERS = {
 ATTACH = "baton_attach"
 # The call by which it has the engine open the link.
 LISTEN = "baton_listen"
+# The call by which it asks which adapters the engine can serve.
+ADAPTERS = "baton_adapters"
 
 
 def render_every_prompt() -> None:

@@ -19,11 +19,17 @@ from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.request import Request
 
+from .adapters import Adapters
+from .images import Images
 from .params import JOB_PREFIX
 from .renders import leave_grammars_to_trials
+from .trials import Unfit
 
 # An `Event` of `crates/vllm/src/worker/link.rs`, as serde writes it.
 Event = dict[str, object] | str
+
+# What `crates/vllm/src/worker/params.rs` adds to a request.
+ADAPTER, IMAGES = "baton_adapter", "baton_images"
 
 FINISHES = {None: None, FinishReason.STOP: "stop", FinishReason.LENGTH: "length"}
 # As in vLLM's own answers, this stands for minus infinity and for NaN.
@@ -37,7 +43,7 @@ class Rejected(Exception):
 class Inputs:
     """Checks and prepares requests with the code of vLLM's API server."""
 
-    def __init__(self, core: Any) -> None:
+    def __init__(self, core: Any, adapters: Adapters | None) -> None:
         config = copy.copy(core.vllm_config)
         config.model_config = model = copy.copy(config.model_config)
         if model.multimodal_config:
@@ -47,8 +53,13 @@ class Inputs:
         leave_grammars_to_trials(config)
         self._core, self._tasks = core, core.get_supported_tasks()
         self._processor = InputProcessor(config)
+        self._adapters, self._images = adapters, Images(core, self._processor.renderer)
 
     def prepare(self, body: dict[str, Any], tokens: list[int]) -> Request:
+        digest, images, adapter = body.pop(ADAPTER, None), body.pop(IMAGES, None), None
+        if digest is not None:
+            assert self._adapters, "its worker has announced an adapter"
+            adapter = self._adapters.by_digest(digest)
         try:
             # The processor checks the real tokens, and is quicker.
             given = GenerateRequest.model_validate(body | {"token_ids": [0]})
@@ -60,9 +71,16 @@ class Inputs:
             msgspec.msgpack.encode(params)
             id = JOB_PREFIX + secrets.token_hex(8)
             prompt = tokens_input(tokens, cache_salt=given.cache_salt)
-            request = self._processor.process_inputs(id, prompt, params, self._tasks)
-        except (ValueError, TypeError, OverflowError, VLLMClientError) as error:
+            if images:
+                prompt = self._images.prompt(tokens, images, given.cache_salt)
+            request = self._processor.process_inputs(
+                id, prompt, params, self._tasks, lora_request=adapter
+            )
+        except (ValueError, TypeError, OverflowError, VLLMClientError, Unfit) as error:
             raise Rejected(error) from error
+        # So `Images` can tell them from the API server's.
+        for it in request.mm_features or ():
+            it.mm_hash = None
         request.external_req_id, request.reasoning_ended = id, given.reasoning_ended
         if given.reasoning_parser_kwargs:
             request.reasoning_parser_kwargs = given.reasoning_parser_kwargs.model_dump()

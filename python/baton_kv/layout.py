@@ -42,9 +42,13 @@ FREE_TO_DIFFER = [
     "VLLM_MAX_*BAD_WORDS* VLLM_MAX_STOP_STRINGS VLLM_MAX_COMPLETION_PROMPTS VLLM_ENABLE_*_API*",
     "model.masked_token_ids VLLM_MAX_STOP_TOKEN_IDS VLLM_MAX_TOKENIZE_TOKENS VLLM_HTTP_MAX_*",
     "VLLM_CHAT_TEMPLATE_FUEL",
-    # Prompts with an adapter, an image or embeddings have no pages.
-    "lora model.multimodal_config model.allowed_*media* model.enable_prompt_embeds ec_transfer",
+    # An adapter's settings are in its name, and a prompt of embeddings has no pages.
+    "lora model.allowed_*media* model.enable_prompt_embeds ec_transfer",
     "ec_manager ec_events VLLM_*LORA* VLLM_MAX_MEDIA_*",
+    # Which images are taken, where they are kept, and how their encoder is spread.
+    "*.language_model_only *.limit_per_prompt *.enable_mm_embeds *.skip_mm_profiling *.mm_*ipc*",
+    "*.allow_missing_mm_embeddings",
+    "*.mm_*cache* *.mm_hasher_algorithm *.mm_encoder_tp_mode *.mm_encoder_attn_backend",
     # The model checks each token of a draft. The draft's own layers are in a page's shape.
     "speculative",
     # How much memory there is, and what is kept in it.
@@ -132,7 +136,7 @@ def _settings(section: Any, prefix: str = "") -> Iterator[tuple[str, object]]:
         if not _counts(path):
             continue
         value = getattr(section, field.name, None)
-        if not prefix and dataclasses.is_dataclass(value):
+        if dataclasses.is_dataclass(value) and (not prefix or field.name == "multimodal_config"):
             yield from _settings(value, f"{path}.")
         elif _plain(value) != _plain(_default(field)):
             yield path, value

@@ -12,6 +12,7 @@ import struct
 from array import array
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -23,10 +24,11 @@ from typing import Any
 from vllm.v1.engine import EngineCoreOutputs, EngineCoreRequestType
 from vllm.v1.request import Request, RequestStatus
 
+from .adapters import Adapters
 from .cached import Cached
 from .chunks import Chunks
-from .hooks import LISTEN, find
-from .jobs import Event, Inputs, Rejected, events_of
+from .hooks import ADAPTERS, LISTEN, find
+from .jobs import IMAGES, Event, Inputs, Rejected, events_of
 from .promises import Promises
 from .secret import proofs
 from .sidecar import log
@@ -70,9 +72,10 @@ class Links:
         promises: Promises,
         hand_off: Callable[[Request], dict[str, Any] | None],
         set_spare: Callable[[Request, int], None],
+        adapters: Adapters | None,
     ) -> None:
         self._core, self._chunks, self._promises, self._cut = core, chunks, promises, hand_off
-        self._cached, self._set_spare = cached, set_spare
+        self._cached, self._set_spare, self._adapters = cached, set_spare, adapters
         self._inputs: Inputs | None = None
         self._ports: dict[str, int] = {}
         self._links: set[Link] = set()
@@ -103,10 +106,11 @@ class Links:
         core._process_engine_step = process_engine_step
         core.output_queue.put_nowait = put_output
         setattr(core, LISTEN, self.listen)
+        setattr(core, ADAPTERS, adapters and adapters.announce)
 
     def listen(self, host: str) -> int:
         """Returns the port. The API server calls this, with its own address."""
-        self._inputs = self._inputs or Inputs(self._core)
+        self._inputs = self._inputs or Inputs(self._core, self._adapters)
         if host not in self._ports:
             family = socket.AF_INET6 if ":" in host else socket.AF_INET
             listener = socket.create_server((host, 0), family=family)
@@ -138,13 +142,27 @@ class Links:
                 return log.warning("Baton refused a worker that does not have this vLLM's secret")
             _start(_write, peer, link.frames)
             self._call(self._links.add, link)
+            slow_lane = ThreadPoolExecutor(1, "baton-images")
             try:
-                while True:
-                    text_bytes, words = HEAD.unpack(_read(reader, HEAD.size))
-                    order = json.loads(_read(reader, text_bytes))
-                    self._obey(link, order, array("I", _read(reader, 4 * words)).tolist())
+                self._read_orders(link, reader, slow_lane)
             finally:
+                slow_lane.shutdown(cancel_futures=True)
                 self._call(self._close, link)
+
+    def _read_orders(
+        self, link: Link, reader: BufferedIOBase, slow_lane: ThreadPoolExecutor
+    ) -> None:
+        """Images take long to process. Only their own job's later orders wait for that."""
+        slow: dict[int, Future[None]] = {}
+        while True:
+            text_bytes, words = HEAD.unpack(_read(reader, HEAD.size))
+            order = json.loads(_read(reader, text_bytes))
+            tokens = array("I", _read(reader, 4 * words)).tolist()
+            slow = {job: it for job, it in slow.items() if not it.done()}
+            if order.get("job") in slow or order.get("start", {}).get(IMAGES):
+                slow[order["job"]] = slow_lane.submit(self._obey, link, order, tokens)
+            else:
+                self._obey(link, order, tokens)
 
     def _obey(self, link: Link, order: dict[str, Any], tokens: list[int]) -> None:
         assert self._inputs

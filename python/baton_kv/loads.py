@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from vllm.v1.request import Request
 
 from .cuts import Groups, Tables, blocks_of, reads_no_cache
-from .names import Names, why_nameless
+from .names import Names, adapter_of, why_nameless
 from .params import Wanted
 from .rank import Load
 
@@ -72,6 +72,8 @@ class Loads:
             return "load_failed"
         if prompt.names is None:
             return why_nameless(request)
+        if prompt.wanted.sources and prompt.wanted.adapter != adapter_of(request):
+            return "adapter"
         if reads_no_cache(request):
             return "prompt_logprobs"
         return "not_handed_off" if prompt.wanted.cut == 0 else None

@@ -11,7 +11,7 @@ from typing import Any
 
 # Which half of the work to do, whom to ask and for how much, and the figure that prefill has for the answer's usage.
 ROUTERS_KEYS = {"do_remote_decode", "do_remote_prefill", "baton_agents", "baton_salt"}
-ROUTERS_KEYS |= {"baton_cut", "remote_prefill_cached_tokens"}
+ROUTERS_KEYS |= {"baton_cut", "baton_adapter", "remote_prefill_cached_tokens"}
 # How many of a prompt's last tokens are its answer so far.
 LOGGED = "baton_logged"
 # Baton's own worker sends these too.
@@ -37,6 +37,8 @@ class Wanted:
     cut: int | None = None
     # What it is staging them under: see `promises.py`.
     promise: int | None = None
+    # The adapter that it has computed them with.
+    adapter: object = None
 
 
 @dataclass
@@ -57,9 +59,8 @@ def keep_only(keys: Collection[str], params: object) -> None:
 def read_wanted(params: dict[str, Any], ranks: int) -> Wanted:
     sources, salt = params.get("baton_agents", []), params.get("baton_salt", "")
     if _are_addresses(sources, ranks) and _fits(SALT, salt):
-        return Wanted(
-            sources, salt, _count(params.get("baton_cut")), _count(params.get("baton_promise"))
-        )
+        cut, promise = _count(params.get("baton_cut")), _count(params.get("baton_promise"))
+        return Wanted(sources, salt, cut, promise, params.get("baton_adapter"))
     return Wanted([], "")
 
 

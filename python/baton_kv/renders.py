@@ -1,5 +1,6 @@
 """A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial."""
 
+import asyncio
 import json
 from collections.abc import Iterator
 from functools import cache
@@ -13,12 +14,13 @@ from starlette.types import ASGIApp, Message, Receive, Scope
 from .clock import CLOCK, Clock
 from .grammars import MISPRINTED, Grammar, kind_of_own, special_ids, special_names, specials_named
 from .hooks import find
+from .images import check_images, with_images
 from .segments import OWNER
 from .trials import Trials, Unfit, Untried
 
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"bad_words":']
-FIELDS += [b'"tools":', b'"allowed_token_ids":']
+FIELDS += [b'"tools":', b'"allowed_token_ids":', b'"image_url":']
 # A grammar may end before the first, run on under the second, or need a token that the rest forbid.
 RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
 BAD_WORDS_LETTERS_MAX = 16 << 10
@@ -60,6 +62,10 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
     renderer = scope["app"].state.online_renderer
     try:
         request = json.loads(body) if any(it in body for it in FIELDS) else {}
+        field, images = "messages", []
+        if b'"image_url":' in body:
+            images = await asyncio.to_thread(check_images, request, (tenant, salt))
+            body = json.dumps(request | {"mm_payload": "none"}).encode() if images else body
         banned: set[int] = set()
         if words := request.get(field := "bad_words"):
             banned = _last_tokens(words, renderer.renderer.get_tokenizer())
@@ -111,6 +117,9 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                         outputs["structural_tag"] = _without_free_text(grammar[1], request)
                         grammar, answer = _grammar(outputs), JSONResponse(rendered)
                     await trials.run_once(tenant, salt, grammar)
+        if images and answer.status_code == 200 and scope["path"].endswith("/render"):
+            field = "messages"
+            answer = JSONResponse(with_images(json.loads(bytes(answer.body)), images))
     except (Unfit, RecursionError) as error:
         why = f"`{field}` cannot be used: {error}." if field else "The body is nested too deeply."
         return JSONResponse({"error": {"message": why, "param": field}}, 400)

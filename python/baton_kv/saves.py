@@ -81,8 +81,10 @@ class Saves:
     def add_prompt(self, request: Request, salt: str) -> Names:
         tokens, cut = request.all_token_ids[:], self._groups.cut(request.num_tokens)
         names = Names(request, tokens, salt, self._groups.lookahead)
-        # A request that needs its last token's logits cannot stop before that.
-        if self._groups.must_stop and (reads_no_cache(request) or request.num_output_tokens):
+        # A request that needs its last token's logits cannot stop before that, nor any within an image.
+        ends = (it.mm_position.offset + it.mm_position.length for it in request.mm_features)
+        cannot_stop = reads_no_cache(request) or max(ends, default=0) > cut
+        if self._groups.must_stop and (cannot_stop or request.num_output_tokens):
             cut = 0
         elif self._groups.must_stop and cut:
             self._shorten(request, cut)

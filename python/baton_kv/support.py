@@ -22,12 +22,13 @@ class Unsupported(ValueError):
         super().__init__(f"BatonConnector cannot serve with {what}: use another connector")
 
 
-def check_support(config: VllmConfig, cache: KVCacheConfig) -> None:
-    """A block must depend on nothing but the prompt up to its end."""
+def check_support(config: VllmConfig, cache: KVCacheConfig | None) -> None:
+    """A block must depend on nothing but the prompt up to its end. At first there is no `cache`."""
+    groups = cache.kv_cache_groups if cache else []
     model, parallel = config.model_config, config.parallel_config
-    specs = [it for group in cache.kv_cache_groups for it in layer_specs(group)]
+    specs = [it for group in groups for it in layer_specs(group)]
     attention = [it for it in specs if isinstance(it, AttentionSpec)]
-    managers = {manager_name(it) for it in cache.kv_cache_groups}
+    managers = {manager_name(it) for it in groups}
     layers = config.compilation_config.static_forward_context.values()
     ropes = {it.get("rope_type", "") for it in iter_rope_parameters(model.hf_text_config)}
     unsupported = {
@@ -53,15 +54,15 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> None:
             not managers <= KINDS.keys()
         ),
         "a KV cache that is in host memory, or is not to be transferred": any(
-            it.host_resident or not it.enable_kv_transfer for it in cache.kv_cache_groups
+            it.host_resident or not it.enable_kv_transfer for it in groups
         ),
         # A hand-off would then have no page, if it ended with a chunk.
         "a model that has no KV cache, or only chunked attention": (
-            managers <= {"ChunkedLocalAttentionManager"}
+            cache and managers <= {"ChunkedLocalAttentionManager"}
         ),
         # Its scales may lie outside the blocks, or be set after a load.
         "a KV cache that is quantized, other than to FP8 with fixed scales or for sparse MLA": (
-            config.cache_config.cache_dtype not in CACHE_DTYPES
+            (cache and config.cache_config.cache_dtype not in CACHE_DTYPES)
             or any(it.kv_quant_mode not in QUANTIZATIONS for it in attention)
         ),
         # Its sampler reads the temperature from memory that nothing has written.
@@ -69,6 +70,8 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> None:
             config.speculative_config is not None and config.device_config.device_type == "cpu"
         ),
         "weights that are sent to it while it runs": config.weight_transfer_config is not None,
+        # It would find an image's embeddings under the name that a client has given.
+        "an EC connector": config.ec_transfer_config is not None,
         "sleep mode, which can discard the weights": model.enable_sleep_mode,
         # A page is sealed as its step ends, and vLLM would go on after that step had failed.
         "`--enable-fault-tolerance`, which could leave a failed step's pages in its pool": (

@@ -12,6 +12,8 @@ from parrot import Parrot
 
 # Each agent's tool for a command, and the name of its argument.
 SHELLS = {"Bash": "command", "bash": "command", "exec_command": "cmd"}
+# Likewise for a look at an image.
+VIEWERS = {"Read": "file_path", "read": "filePath", "view_image": "path"}
 TURN = "<|im_start|>assistant\n"
 TEMPLATE = """
 {%- if tools %}<|im_start|>system
@@ -19,7 +21,9 @@ TEMPLATE = """
 {% endif %}
 {%- for it in messages %}<|im_start|>{{ it.role }}
 {% if it.content is string %}{{ it.content }}{% else %}
-{%- for part in it.content or [] %}{{ part.text }}{% endfor %}{% endif %}
+{%- for part in it.content or [] %}
+{{- "<|vision_start|><|image_pad|><|vision_end|>" if part.type == "image" else part.text }}
+{%- endfor %}{% endif %}
 {%- for call in it.tool_calls or [] %}<tool_call>{{ call.function | tojson }}</tool_call>{% endfor -%}
 <|im_end|>
 {% endfor %}<|im_start|>assistant
@@ -29,17 +33,20 @@ DOOMED_AFTER_TOKENS = 25
 
 
 def answer(prompt: str) -> str:
-    """A broken call, then a good one, and then what both of them returned."""
+    """A broken call, a good one, a look at a screenshot, and then what they have returned."""
     shell = next((it for it in SHELLS if f'"name": "{it}"' in prompt), None)
     results = re.findall(r"<\|im_start\|>tool\n(.*?)<\|im_end\|>", prompt, re.DOTALL)
     if not shell:
         return "<think>Hm.</think>A note"
-    if len(results) >= 2:
-        said = json.dumps([it[-300:] for it in results])
+    if len(results) >= 3:
+        said = json.dumps([*(it[-300:] for it in results[:2]), prompt.count("<|image_pad|>")])
         return f"<think>Done.</think>Reasoning ends at </think>. The tools said: {said}"
-    command = "cat note.txt" if results else 'echo "a"'
+    command, tool = "cat note.txt" if results else 'echo "a"', shell
     arguments = f'{{"{SHELLS[shell]}": "{command}", "description": "Reads the note"}}'
-    return f'<think>Hm.</think><tool_call>\n{{"name": "{shell}", "arguments": {arguments}}}\n</tool_call>'
+    if len(results) == 2:
+        tool = next(it for it in VIEWERS if f'"name": "{it}"' in prompt)
+        arguments = json.dumps({VIEWERS[tool]: re.findall(r"/\S+/screen.png", prompt)[0]})
+    return f'<think>Hm.</think><tool_call>\n{{"name": "{tool}", "arguments": {arguments}}}\n</tool_call>'
 
 
 class Actor(Parrot):

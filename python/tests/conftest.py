@@ -17,6 +17,7 @@ LONGEST_FILES = [
     "test_gateway_faults",
     "test_kinds",
     "test_recurrent_faults",
+    "test_attachments",
     "test_failures",
     "test_gateway_answers",
     "test_vllm_deaths",

@@ -147,14 +147,18 @@ def behind_gateways(
         yield fleet
 
 
-def admitted(url: str, body: Json) -> httpx.Response:
+def answered(url: str, body: Json) -> httpx.Response:
     """Posts again after `busy`, as clients should. A slow machine may have no room for several choices."""
 
     def answer() -> httpx.Response | None:
         response = HTTP.post(url, json=body)
         return None if response.status_code == 429 else response
 
-    return wait_until(answer, "it was not busy").raise_for_status()
+    return wait_until(answer, "it was not busy")
+
+
+def admitted(url: str, body: Json) -> httpx.Response:
+    return answered(url, body).raise_for_status()
 
 
 def plainly(body: Json) -> Json:

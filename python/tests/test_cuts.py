@@ -7,9 +7,13 @@ from unittest import mock
 
 import pytest
 from toy_engine import BLOCK, WINDOW, Engine, Layer, engines
+from vllm import SamplingParams
+from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.request import Request, RequestStatus
 
-from baton_kv.cuts import NULL_BLOCK
+from baton_kv.chunks import Chunks
+from baton_kv.cuts import NULL_BLOCK, Page
+from baton_kv.media import name_of
 from baton_kv.names import Names
 from baton_kv.rank import Rank
 from baton_kv.saves import Saves
@@ -338,3 +342,33 @@ def test_a_stream_holds_what_admission_counts_or_a_little_less(pair: list[Engine
             decode.step()
         decode.finish(request)
         assert 0 <= min(spare) <= len(decode.layers)
+
+
+def with_an_image(tokens: int, offset: int, length: int) -> Request:
+    image = MultiModalFeatureSpec(None, "image", name_of("red"), PlaceholderRange(offset, length))
+    sampling = SamplingParams(extra_args={"kv_transfer_params": {"do_remote_decode": True}})
+    return Request("id", text(tokens), sampling, None, mm_features=[image])
+
+
+def test_an_image_is_in_the_name_of_each_page_from_its_first_token_on() -> None:
+    def names(image: str) -> list[str]:
+        request.mm_features[0].identifier = name_of(image)
+        named = Names(request, request.all_token_ids, "", 0)
+        return [named.of(Page(end, 0, 0, 0)) for end in (32, 40, 41, 64, 99)]
+
+    request = with_an_image(100, 40, 30)
+    assert [*map(str.__eq__, names("red"), names("blue"))] == [True, True, False, False, False]
+
+
+def test_no_state_is_cut_and_no_chunk_ends_within_an_image() -> None:
+    with engines(1, [STATE, FULL]) as (engine,):
+        engine.connector.on_new_request(request := with_an_image(100, 40, 60))
+        assert (engine.connector.handle(request)["baton_cut"], request.num_tokens) == (0, 100)
+    with engines(1, [FULL]) as (engine,):
+        engine.config.scheduler_config.disable_chunked_mm_input = True
+        Chunks(engine.scheduler).allow(request := with_an_image(100, 40, 30), 16)
+        ends = [
+            it + engine.scheduler._reserve_prefill_lookahead(request, it, 60)
+            for it in (0, 32, 40, 70)
+        ]
+        assert ends == [16, 70, 70, 86]

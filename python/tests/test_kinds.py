@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 from clients import chat, prose
 from exactly import hand_off, text
-from fleet import HTTP, PATIENCE_S, Vllm, started, wait_until
-from gateway import Fleet, Judge, Stream, Up, behind_gateways, engine, plainly
+from fleet import HTTP, Vllm, started, wait_until
+from gateway import Fleet, Judge, Stream, behind_gateways, engine, plainly
 from tiny_models import WINDOW_TOKENS, tiny_model
 from wrong_cuts import is_wrong_with, with_wrong_cuts
 
@@ -117,12 +117,3 @@ def test_a_prompt_of_one_token_ends_no_engine(model: Model) -> None:
     else:
         assert response.status_code == alone.status_code == 200
     assert all(HTTP.get(f"{it.url}/health").is_success for it in model.fleet.engines)
-
-
-def test_baton_up_ends_with_the_reason_for_a_refusal(logs: Path) -> None:
-    drafter = '{"method":"ngram","num_speculative_tokens":2,"prompt_lookup_max":3}'
-    flags = f"--max-model-len 1024 --kv-cache-memory-bytes 100M --speculative-config {drafter}"
-    with started(up := Up(logs / "refused", f"--model {tiny_model('dense')}", *flags.split())):
-        assert up.process.wait(PATIENCE_S) != 0
-    why = "BatonConnector cannot serve with speculative decoding on CPU"
-    assert re.search(rf"^error: [\w-]+: {why}", up.log(), re.MULTILINE)

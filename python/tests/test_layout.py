@@ -45,6 +45,7 @@ from xgrammar import GrammarCompiler, TokenizerInfo
 from baton_kv import engine, hooks
 from baton_kv.connector import BatonConnector
 from baton_kv.layout import SCALES, kv_scales, layout
+from baton_kv.media import name_of
 from baton_kv.pauses import Pauses
 from baton_kv.weights import UnknownWeights, Weights
 
@@ -91,6 +92,7 @@ def attached(config: VllmConfig) -> BatonConnector:
     it, core = connector(config), mock.create_autospec(EngineCoreProc, instance=True)
     core.scheduler = mock.create_autospec(Scheduler, instance=True)
     core.scheduler.kv_cache_manager = it._kv_cache_manager
+    core.scheduler.vllm_config, core.scheduler.encoder_cache_manager = config, mock.Mock()
     core.scheduler.need_mamba_block_aligned_split = False
     core.model_executor, core.output_queue = mock.Mock(), mock.Mock()
     core.structured_output_manager = StructuredOutputManager(config)
@@ -376,11 +378,13 @@ IMAGE = MultiModalFeatureSpec(None, "image", "a client's uuid", PlaceholderRange
     [
         ({}, 63),
         ({"mm_features": [IMAGE]}, 0),
-        ({"lora_request": LoRARequest("tuned", 1, "folder")}, 0),
+        ({"mm_features": [dataclasses.replace(IMAGE, identifier=name_of("its bytes"))]}, 63),
         ({"prompt_embeds": torch.zeros(64, 576)}, 0),
     ],
 )
-def test_decode_loads_only_a_prompt_that_is_all_tokens(parts: dict[str, Any], loaded: int) -> None:
+def test_decode_loads_only_a_prompt_whose_every_part_has_a_name(
+    parts: dict[str, Any], loaded: int
+) -> None:
     sampling = SamplingParams(extra_args={"kv_transfer_params": {"do_remote_prefill": True}})
     decode, request = connector(changed()), Request("id", [1] * 64, sampling, None, **parts)
     decode.on_new_request(request)

@@ -32,6 +32,13 @@ WINDOW_TOKENS = 48
 EXPERTS = {"num_experts_per_tok": 2, "moe_intermediate_size": 128}
 GEMMA = {"head_dim": 64, "query_pre_attn_scalar": 64}
 GEMMA |= {"num_hidden_layers": 6, "layer_types": ["sliding_attention"] * 5 + ["full_attention"]}
+IMAGE = "<|vision_start|><|image_pad|><|vision_end|>"
+IMAGES_TEMPLATE = """
+{%- for it in messages %}<|im_start|>{{ it.role }}
+{% if it.content is string or not it.content %}{{ it.content or '' }}{% else %}{% for part in it.content %}
+{{- "IMAGE" if part.type == "image" else part.text }}{% endfor %}{% endif %}<|im_end|>
+{% endfor %}<|im_start|>assistant
+""".replace("IMAGE", IMAGE)
 # Each has the name of its configuration in transformers.
 SHAPES: dict[str, tuple[str, dict[str, Any]]] = {
     "dense": ("Qwen3", {"head_dim": 64}),
@@ -63,6 +70,15 @@ SHAPES: dict[str, tuple[str, dict[str, Any]]] = {
             "position_embedding_type": "nope",
         },
     ),
+    # Each image moves the positions of the tokens after it, by M-RoPE.
+    "images": (
+        "Qwen2VL",
+        {
+            "num_attention_heads": 2,
+            "rope_parameters": {"rope_type": "default", "mrope_section": [8, 12, 12]},
+            "vision_config": {"depth": 1, "embed_dim": 128, "num_heads": 2, "hidden_size": 128},
+        },
+    ),
     "mla": (
         "DeepseekV3",
         EXPERTS
@@ -81,16 +97,35 @@ def tiny_model(name: str) -> Path:
     with folder.with_suffix(".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not folder.exists():
-            import torch
             import transformers
 
-            torch.manual_seed(0)
-            config = getattr(transformers, f"{kind}Config")(**settings)
-            model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
-            model.save_pretrained(draft := folder.with_suffix(".draft"))
-            transformers.AutoTokenizer.from_pretrained(MODEL).save_pretrained(draft)
+            words = transformers.AutoTokenizer.from_pretrained(MODEL)
+            save_model(kind, settings, words, draft := folder.with_suffix(".draft"))
             draft.rename(folder)
     return folder
+
+
+def save_model(kind: str, settings: dict[str, Any], words: Any, folder: Path) -> None:
+    """With a `vision_config`, it takes images as Qwen's models do, in at most 64 tokens each."""
+    import torch
+    import transformers
+
+    torch.manual_seed(0)
+    maker, text = transformers.AutoModelForCausalLM, dict(settings)
+    if vision := text.pop("vision_config", None):
+        names = {f"{it}_token_id": f"<|{it}|>" for it in ("vision_start", "vision_end")}
+        names |= {f"{it}_token_id": f"<|{it}_pad|>" for it in ("image", "video")}
+        words.add_tokens([*names.values()], special_tokens=True)
+        words.chat_template = IMAGES_TEMPLATE
+        settings = {key: words.convert_tokens_to_ids(it) for key, it in names.items()}
+        settings["text_config"] = text | {"vocab_size": len(words)}
+        settings["vision_config"] = vision | {"initializer_range": 0.2}
+        maker, side = transformers.AutoModelForImageTextToText, 2 * vision.get("patch_size", 14)
+        size = {"shortest_edge": 4 * side**2, "longest_edge": 64 * side**2}
+        transformers.Qwen2VLImageProcessor(size=size, patch_size=side // 2).save_pretrained(folder)
+    config = getattr(transformers, f"{kind}Config")(**settings)
+    maker.from_config(config, dtype=torch.bfloat16).save_pretrained(folder)
+    words.save_pretrained(folder)
 
 
 if __name__ == "__main__":

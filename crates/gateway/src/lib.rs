@@ -43,7 +43,7 @@ pub use gateway::Gateway;
 pub use links::LinkId;
 pub use maker::Maker;
 pub use models::{ModelCard, ModelCards};
-pub use prompt::{Prompt, Segment, Tokens};
+pub use prompt::{ImageMark, Prompt, Segment, Tokens};
 #[cfg(feature = "sabotage")]
 pub use request::Mistake;
 pub use stop::{StopMatcher, Tail};

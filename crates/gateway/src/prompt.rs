@@ -13,9 +13,14 @@ pub struct Prompt {
     tokens: Tokens,
     /// The root of the chain, and then one for each block.
     hashes: Vec<BlockHash>,
+    marks: Box<[ImageMark]>,
     seen_tokens: usize,
     rendered_at: Option<LocalTime>,
 }
+
+/// Where an image begins, and a hash of it. In blocks' names, that stands for the token there, since
+/// all images have the same tokens. Those names only guide a request to a cache: an engine has its own.
+pub type ImageMark = (usize, TokenId);
 
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
@@ -34,9 +39,18 @@ pub struct Segment {
 impl Prompt {
     /// Only prompts of the same tenant and `salt` can share cached pages.
     pub fn new(tenant: Tenant, salt: &str, tokens: Vec<TokenId>) -> Self {
-        let hashes = vec![BlockHash::root(tenant, salt)];
+        Self::with_images(tenant, salt, tokens, Vec::new())
+    }
+
+    pub fn with_images(
+        tenant: Tenant,
+        salt: &str,
+        tokens: Vec<TokenId>,
+        marks: Vec<ImageMark>,
+    ) -> Self {
+        let (hashes, marks) = (vec![BlockHash::root(tenant, salt)], marks.into());
         let mut prompt =
-            Self { tokens: Tokens::default(), hashes, seen_tokens: 0, rendered_at: None };
+            Self { tokens: Tokens::default(), hashes, marks, seen_tokens: 0, rendered_at: None };
         prompt.extend(&tokens);
         prompt
     }
@@ -102,7 +116,11 @@ impl Prompt {
     /// The names of that sequence's blocks, less the blocks that the prompt has filled.
     fn last_blocks_with(&self, more: &[TokenId]) -> Vec<BlockHash> {
         let full = self.full_blocks();
-        let rest = self.tokens.copy_with(more, full * BLOCK_TOKENS);
+        let mut rest = self.tokens.copy_with(more, full * BLOCK_TOKENS);
+        for &(place, mark) in &self.marks {
+            let token = place.checked_sub(full * BLOCK_TOKENS).and_then(|it| rest.get_mut(it));
+            token.into_iter().for_each(|it| *it = mark);
+        }
         let mut blocks = Vec::with_capacity(rest.len().div_ceil(BLOCK_TOKENS));
         blocks.extend(self.hashes[full].chain(&rest));
         blocks
@@ -162,6 +180,18 @@ impl Segment {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_image_is_in_the_names_from_the_block_where_it_begins_also_beside_an_answer() {
+        let prompt = |length, image| {
+            let tokens = vec![TokenId(7); length];
+            Prompt::with_images(Tenant([1; 16]), "", tokens, vec![(17, TokenId(image))])
+        };
+        let [red, blue] = [1, 2].map(|image| prompt(50, image));
+        let are_alike = red.blocks().iter().zip(blue.blocks()).map(|(a, b)| a == b);
+        assert_eq!(Vec::from_iter(are_alike), [true, false, false, false]);
+        assert_eq!(prompt(20, 1).blocks_with(&[TokenId(7); 30]), red.blocks());
+    }
 
     #[test]
     fn an_answers_blocks_have_the_names_that_the_next_turns_prompt_gives_them() {

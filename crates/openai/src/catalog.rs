@@ -30,6 +30,8 @@ pub struct Catalog(Arc<Mutex<Arc<Listing>>>);
 #[derive(Clone)]
 pub struct CatalogEntry {
     pub name: Arc<str>,
+    /// If it is an adapter, the model that it is for.
+    pub parent: Option<Arc<str>>,
     /// `None` until its tokenizer is known.
     pub model: Option<Arc<Model>>,
     /// It is for the requests that name no model.
@@ -41,13 +43,21 @@ pub struct CatalogEntry {
 /// The catalog at one instant.
 #[derive(Default)]
 pub(crate) struct Listing {
+    /// Adapters come last.
     pub(crate) entries: Vec<CatalogEntry>,
     /// Until then, a model that it lacks may yet exist.
     is_complete: bool,
 }
 
 impl Catalog {
+    /// A model's name goes before an adapter's. One that adapters of two models have stands for neither.
     pub fn replace(&self, entries: Vec<CatalogEntry>, is_complete: bool) {
+        let (mut entries, mut adapters): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|it| it.parent.is_none());
+        adapters.retain(|it| entries.iter().all(|model| model.name != it.name));
+        adapters.sort_by(|a, b| a.name.cmp(&b.name));
+        let namesakes = adapters.chunk_by(|a, b| a.name == b.name);
+        entries.extend(namesakes.filter(|it| it.len() == 1).flatten().cloned());
         *self.0.lock() = Arc::new(Listing { entries, is_complete });
     }
 
@@ -85,7 +95,7 @@ impl Listing {
     }
 
     pub(crate) fn has_several(&self) -> bool {
-        self.entries.len() > 1
+        self.entries.get(1).is_some_and(|it| it.parent.is_none())
     }
 
     /// Guesses the model without parsing the body. A wrong guess harms only the tenant that sent it.
@@ -107,7 +117,7 @@ impl Listing {
             let name = serde_json::Deserializer::from_slice(value).into_iter::<String>().next()?;
             self.find(&name.ok()?).ok()
         });
-        named.map(|it| ModelKey::of(&it.name))
+        named.map(|it| ModelKey::of(it.base()))
     }
 
     fn resolve(&self, name: &str) -> Result<&CatalogEntry, Error> {
@@ -124,6 +134,11 @@ impl Listing {
 }
 
 impl CatalogEntry {
+    /// The model whose workers serve it.
+    pub(crate) fn base(&self) -> &Arc<str> {
+        self.parent.as_ref().unwrap_or(&self.name)
+    }
+
     pub(crate) fn model(&self) -> Result<Arc<Model>, Error> {
         self.model.clone().ok_or(NOT_READY)
     }
@@ -164,6 +179,7 @@ mod tests {
     fn listing(default: &str) -> Listing {
         let entry = |name: &str| CatalogEntry {
             name: name.into(),
+            parent: None,
             model: None,
             is_default: name == default,
             is_listed: true,
@@ -179,6 +195,20 @@ mod tests {
         ] {
             assert_eq!(listing("a").guess(body.as_bytes()), ModelKey::of(model), "{body}");
         }
+    }
+
+    #[test]
+    fn an_adapter_counts_as_its_model_and_a_name_that_is_in_doubt_stands_for_no_adapter() {
+        let (catalog, mut entries) = (Catalog::default(), listing("a").entries);
+        for (name, parent) in [("own", "b"), ("twice", "a"), ("twice", "b"), ("b", "a")] {
+            let (name, parent) = (name.into(), Some(parent.into()));
+            entries
+                .insert(0, CatalogEntry { name, parent, is_default: false, ..entries[0].clone() });
+        }
+        catalog.replace(entries, true);
+        let base = |name| catalog.listing().find(name).ok().map(|it| it.base().to_string());
+        assert_eq!(["own", "twice", "b"].map(base), [Some("b".into()), None, Some("b".into())]);
+        assert_eq!(catalog.listing().guess(br#"{"model": "own"}"#), ModelKey::of("b"));
     }
 
     #[test]

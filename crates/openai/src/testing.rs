@@ -37,7 +37,13 @@ pub(crate) fn keys() -> ApiKeys {
 pub(crate) fn catalog() -> Catalog {
     let (catalog, model) = (Catalog::default(), Some(Arc::new(model())));
     catalog.replace(
-        vec![CatalogEntry { name: "model".into(), model, is_default: true, is_listed: true }],
+        vec![CatalogEntry {
+            name: "model".into(),
+            parent: None,
+            model,
+            is_default: true,
+            is_listed: true,
+        }],
         true,
     );
     catalog

@@ -99,11 +99,13 @@ impl Cataloguer {
         }
         let entry = |card: &ModelCard| CatalogEntry {
             name: card.name.clone(),
+            parent: None,
             model: tokenizers.get(&card.name).and_then(|it| self.model(card, it)).map(Arc::new),
             is_default: card.is_default,
             is_listed: card.is_listed() || cards.len() == 1,
         };
-        self.catalog.replace(cards.iter().map(entry).collect(), *is_complete);
+        let entries = cards.iter().flat_map(|card| with_adapters(entry(card), card));
+        self.catalog.replace(entries.collect(), *is_complete);
     }
 
     fn model(&self, card: &ModelCard, tokenizer: &Tokenizer) -> Option<Model> {
@@ -175,6 +177,17 @@ impl Cataloguer {
             }
         });
     }
+}
+
+fn with_adapters(base: CatalogEntry, card: &ModelCard) -> Vec<CatalogEntry> {
+    let adapters = card.adapters.iter().map(|(name, &digest)| CatalogEntry {
+        name: name.clone(),
+        parent: Some(base.name.clone()),
+        model: base.model.as_ref().map(|it| Arc::new(it.with_adapter(name.clone(), digest))),
+        is_default: false,
+        is_listed: base.is_listed,
+    });
+    adapters.chain([base.clone()]).collect()
 }
 
 /// The one that was met comes first in its list, since those before it may be other models'.

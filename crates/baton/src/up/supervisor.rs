@@ -234,14 +234,14 @@ async fn last_words(mut stderr: ChildStderr) -> Option<String> {
     error.or(text.lines().last()).map(str::to_owned)
 }
 
-/// Why the connector has refused to start a vLLM, which then buries that in its tracebacks.
+/// Why the connector has refused to start a vLLM, from `python/baton_kv/refusals.py`.
 pub(super) static REFUSAL: OnceLock<String> = OnceLock::new();
 
 async fn relay(name: String, stderr: ChildStderr) {
     let mut lines = BufReader::new(stderr).split(b'\n');
     while let Ok(Some(line)) = lines.next_segment().await {
         let line = String::from_utf8_lossy(&line);
-        if let Some((_, why)) = line.split_once("baton_kv.support.Unsupported: ") {
+        if let Some((_, why)) = line.split_once("baton: error: ") {
             REFUSAL.get_or_init(|| why.to_owned());
         }
         // A line of its log names the node already, and may be JSON. A panic's does not.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Member, NodeId, Reply, Role, ServedModel, TtftObjective, WorkerInfo};
+use baton_protocol::{
+    AdapterDigest, Member, NodeId, Reply, Role, ServedModel, TtftObjective, WorkerInfo,
+};
 
 use crate::LinkId;
 use crate::admission::Admission;
@@ -38,6 +40,8 @@ pub(crate) struct Model {
     /// It has no worker, and none is likely to return.
     pub(super) is_retired: bool,
     review_at: Duration,
+    /// Its workers have several versions of some adapter.
+    has_rival_adapters: bool,
     /// Each worker's latest, also if the router cannot use that worker.
     welcomes: BTreeMap<NodeId, (LinkId, WorkerInfo)>,
 }
@@ -57,6 +61,8 @@ pub struct ModelCard {
     pub contexts_tokens: BTreeSet<Option<u32>>,
     /// Each with whether it is asked before the others, since its worker has the model's context.
     pub renderers: BTreeMap<String, bool>,
+    /// The LoRA adapters of its workers, each with the version that new requests get.
+    pub adapters: BTreeMap<Arc<str>, AdapterDigest>,
 }
 
 impl ModelCard {
@@ -79,6 +85,7 @@ impl Model {
             staffed_at: None,
             is_retired: false,
             review_at: Duration::ZERO,
+            has_rival_adapters: false,
             welcomes: BTreeMap::new(),
         }
     }
@@ -109,7 +116,7 @@ impl Model {
     fn review(&mut self, now: Duration) -> bool {
         self.review_at = now + REVIEW_INTERVAL;
         let departed = self.welcomes.extract_if(.., |&node, _| !self.router.knows(node)).count();
-        if departed == 0 && self.card.contexts_tokens.len() < 2 {
+        if departed == 0 && self.card.contexts_tokens.len() < 2 && !self.has_rival_adapters {
             return false;
         }
         let before = self.card.clone();
@@ -175,11 +182,31 @@ impl Model {
         renderers
     }
 
+    /// Of each name, it takes the version that has the most pairs of a prefill and a decode.
+    fn read_adapters(&mut self) {
+        let mut versions = BTreeMap::<_, [usize; 2]>::new();
+        for (&node, (_, info)) in &self.welcomes {
+            let role = self.router.role_in_service(node);
+            let can_do = |stage| role.is_some_and(|it| it == stage || info.capabilities.is_elastic);
+            for (digest, name) in info.served.iter().flat_map(|it| &it.adapters).flatten() {
+                let [prefills, decodes] = versions.entry((name, *digest)).or_default();
+                *prefills += usize::from(can_do(Role::Prefill));
+                *decodes += usize::from(can_do(Role::Decode));
+            }
+        }
+        let mut versions = Vec::from_iter(versions);
+        versions.sort_by_key(|(_, [prefills, decodes])| prefills * decodes);
+        self.card.adapters =
+            versions.iter().map(|&((name, it), _)| (name[..].into(), it)).collect();
+        self.has_rival_adapters = self.card.adapters.len() < versions.len();
+    }
+
     /// Where workers differ, as during an update, the most lenient setting counts.
     fn read_welcomes(&mut self) {
         if self.welcomes.is_empty() {
             return;
         }
+        self.read_adapters();
         let (unset, default) = (ServedModel::default(), self.default_objective);
         let infos = self.welcomes.values().map(|(_, info)| info);
         let served = infos.clone().map(|info| info.served.as_deref().unwrap_or(&unset));

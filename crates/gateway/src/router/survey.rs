@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::{EngineDigest, NodeId, Role};
+use baton_protocol::{AdapterDigest, EngineDigest, NodeId, Role};
 use rustc_hash::FxHashMap;
 
 use super::Router;
@@ -56,6 +56,13 @@ impl Router {
         self.runs_other_than(engine)
             && !silent.any(|it| it.node.engine == Some(engine))
             && self.unsurveyed(&self.survey).next().is_none()
+    }
+
+    /// Whether workers are there, and neither those nor any that is only paused or cut off has it.
+    pub(crate) fn is_adapter_gone(&self, adapter: Option<AdapterDigest>) -> bool {
+        let mut alive = self.links.iter().filter(|it| !it.is_dead);
+        self.links.iter().any(|it| it.takes_work())
+            && alive.all(|it| it.node.info.as_ref().is_some_and(|it| !it.has_adapter(adapter)))
     }
 
     /// Whether a worker with that engine is silent, and so may be in another gateway's reach.

@@ -9,10 +9,10 @@ use super::response::{Response, json};
 use crate::CatalogEntry;
 
 /// It has what OpenAI's clients read, and what Anthropic's do.
-fn card(CatalogEntry { name, model, .. }: &CatalogEntry) -> Value {
+fn card(CatalogEntry { name, parent, model, .. }: &CatalogEntry) -> Value {
     json!({"id": name, "object": "model", "created": 0, "owned_by": "baton", "type": "model",
         "display_name": name, "created_at": "1970-01-01T00:00:00Z", "lifecycle": "active",
-        "max_model_len": model.as_ref().and_then(|it| it.context_tokens())})
+        "parent": parent, "max_model_len": model.as_ref().and_then(|it| it.context_tokens())})
 }
 
 pub(super) fn health_check_at(path: &str) -> Option<HealthCheck> {

@@ -154,8 +154,12 @@ impl Api {
         let Parsed { model, ask, prompt, digest, plan, waited } = parsed;
         self.check_usage_log(head)?;
 
-        // Admission counts only tokens, and a schema may be far larger.
-        let held = ask.sampling.opaque.as_ref().map(|it| it.len() + 4 * model.repeated.len());
+        // Admission counts only tokens, and a schema or an image may be far larger.
+        let held = ask
+            .sampling
+            .opaque
+            .as_ref()
+            .map(|it| it.len() + 4 * model.repeated.len() + ask.sampling.image_bytes());
         let held =
             held.map(|bytes| connection.memory().lease_for(Some(tenant), head.model_key, bytes));
         let (held, serving) = (held.transpose()?, connection.serve(tenant)?);
@@ -190,7 +194,7 @@ impl Api {
         };
         let choices_per_prompt = plan.as_ref().map_or(1, |it| it.choices.into());
         let skipped = head.skipped((1 + ask.later.len()) * choices_per_prompt);
-        let usage = self.usage_of(id, &tenant_name, &chat, &ask.later, &skipped);
+        let usage = self.usage_of(id, &tenant_name, (&model, &chat), &ask.later, &skipped);
         let subscribe = |choice, mut chat: Chat| {
             chat.bill = usage.as_ref().map(|it| it.bill(choice));
             self.gateway.subscribe(id, tenant_name.clone(), head.parent, chat)

@@ -147,7 +147,7 @@ impl Api {
                 self.parsers.run(head.sender(), head.wait_limit(), length, choose).await??
             }
         };
-        head.model = Some(entry.name.clone());
+        head.model = Some(entry.base().clone());
         let model = entry.model()?;
         model.body_limit().check(bytes.len()).map(|()| model)
     }

@@ -8,6 +8,7 @@ use baton_usage::{Request, UsageLog};
 
 use super::Api;
 use super::head::Generate;
+use crate::Model;
 use crate::dialect::Ask;
 
 impl Api {
@@ -30,14 +31,14 @@ impl Api {
         &self,
         id: &str,
         tenant_name: &Option<Arc<str>>,
-        chat: &Chat,
+        (model, chat): (&Model, &Chat),
         later: &[(Ask, Prompt)],
         skipped: &[u32],
     ) -> Option<Request> {
         let prompts = later.iter().map(|it| &it.1).chain([&chat.prompt]);
         self.usage_log.as_ref().map(|_| Request {
             tenant: tenant_name.clone().unwrap_or_else(|| pseudonym(chat.tenant)),
-            model: (*chat.model).into(),
+            model: model.asked_as().into(),
             id: id.into(),
             prompt_tokens: prompts.map(|it| it.tokens().len() as u32).sum(),
             skipped: skipped.into(),

@@ -288,7 +288,8 @@ const TOKENS: Shape = List(1 << 20, &TokenId);
 #[rustfmt::skip]
 const MESSAGE: Shape = Tagged("role", &[
     (&["assistant"], Object(&[&[("content", May(CONTENT))], MESSAGE_FIELDS])),
-    (&["system", "developer", "user", "tool"], Object(&[&[("content", Must(CONTENT))], MESSAGE_FIELDS])),
+    (&["system", "developer"], Object(&[&[("content", Must(CONTENT))], MESSAGE_FIELDS])),
+    (&["user", "tool"], Object(&[&[("content", Must(CHAT_CONTENT))], MESSAGE_FIELDS])),
 ]);
 
 #[rustfmt::skip]
@@ -304,12 +305,22 @@ const MESSAGE_FIELDS: &[Field] = &[
     ("refusal", Instead("content", Text)),
 ];
 
-const CONTENT: Shape = Either(&[Text, List(ANY, &PART)]);
+const CONTENT: Shape = Either(&[Text, List(ANY, &Tagged("type", &[TEXT_PART, REFUSAL]))]);
+
+/// An image's `uuid` is left out, since its bytes name it. vLLM ignores its `detail`.
 #[rustfmt::skip]
-const PART: Shape = Tagged("type", &[
-    (TEXT_TYPES, Object(&[&[("type", Must(Synonyms(TEXT_TYPES)))], PART_FIELDS])),
-    (&["refusal"], Object(&[TYPE, &[("refusal", Must(Text)), ("uuid", NEVER)]])),
-]);
+const CHAT_CONTENT: Shape = Either(&[Text, List(ANY, &Tagged("type", &[TEXT_PART, REFUSAL,
+    (&["image_url"], Object(&[TYPE, &[("image_url", Must(Object(&[IMAGE_URL])))]])),
+]))]);
+#[rustfmt::skip]
+const INPUT_CONTENT: Shape = Either(&[Text, List(ANY, &Tagged("type", &[TEXT_PART, REFUSAL,
+    (&["input_image"], Object(&[TYPE, &[("file_id", NEVER), ("image_url", Must(Image))]])),
+]))]);
+
+const TEXT_PART: Kind =
+    (TEXT_TYPES, Object(&[&[("type", Must(Synonyms(TEXT_TYPES)))], PART_FIELDS]));
+const REFUSAL: Kind = (&["refusal"], Object(&[TYPE, &[("refusal", Must(Text)), ("uuid", NEVER)]]));
+const IMAGE_URL: &[Field] = &[("url", Must(Image))];
 const TEXT_TYPES: &[&str] = &["text", "input_text", "output_text"];
 
 /// With a `uuid`, vLLM looks for an image in a part of any type.
@@ -317,11 +328,10 @@ const PART_FIELDS: &[Field] = &[("text", Must(Text)), ("uuid", NEVER)];
 
 #[rustfmt::skip]
 const ITEM: Shape = Tagged("type", &[
-    (&["", "message"], Tagged("role", &[(&["assistant", "system", "developer", "user"], Object(&[ROLE, &[
-        ("content", Must(CONTENT)),
-        // A last message that is not complete is continued.
-        ("status", May(Word(&["in_progress", "completed", "incomplete"]))),
-    ]]))])),
+    (&["", "message"], Tagged("role", &[
+        (&["assistant", "system", "developer"], Object(&[ROLE, STATUS, &[("content", Must(CONTENT))]])),
+        (&["user"], Object(&[ROLE, STATUS, &[("content", Must(INPUT_CONTENT))]])),
+    ])),
     (&["reasoning"], Object(&[TYPE, &[
         ("content", May(REASONING_PARTS)), ("summary", May(REASONING_PARTS)),
     ]])),
@@ -333,9 +343,12 @@ const ITEM: Shape = Tagged("type", &[
         ("call_id", Must(Text)), ("input", Must(Text)), ("namespace", May(Text)),
     ]])),
     (&["function_call_output", "custom_tool_call_output"], Object(&[&[
-        ("type", Must(Text)), ("call_id", Must(Text)), ("output", Must(CONTENT)),
+        ("type", Must(Text)), ("call_id", Must(Text)), ("output", Must(INPUT_CONTENT)),
     ]])),
 ]);
+
+/// A last message that is not complete is continued.
+const STATUS: &[Field] = &[("status", May(Word(&["in_progress", "completed", "incomplete"])))];
 
 const REASONING_PARTS: Shape = List(ANY, &Object(&[TEXT]));
 const TEXT: &[Field] = &[("text", Must(Text))];
@@ -345,9 +358,10 @@ const TEXT: &[Field] = &[("text", Must(Text))];
 const TURN: Shape = Tagged("role", &[
     (&["system"], Object(&[ROLE, &[("content", Must(TEXT_BLOCKS))]])),
     (&["user"], Object(&[ROLE, &[("content", Must(Either(&[Text, List(ANY, &Tagged("type", &[
-        TEXT_BLOCK,
+        TEXT_BLOCK, IMAGE_BLOCK,
         (&["tool_result"], Object(&[TYPE, &[
-            ("tool_use_id", Must(Text)), ("is_error", May(Bool)), ("content", May(TEXT_BLOCKS)),
+            ("tool_use_id", Must(Text)), ("is_error", May(Bool)),
+            ("content", May(Either(&[Text, List(ANY, &Tagged("type", &[TEXT_BLOCK, IMAGE_BLOCK]))]))),
         ]])),
     ]))])))]])),
     (&["assistant"], Object(&[ROLE, &[("content", Must(Either(&[Text, List(ANY, &Tagged("type", &[
@@ -361,6 +375,15 @@ const TURN: Shape = Tagged("role", &[
 const ROLE: &[Field] = &[("role", Must(Text))];
 const TEXT_BLOCK: (&[&str], Shape) = (&["text"], Object(&[TYPE, TEXT]));
 const TEXT_BLOCKS: Shape = Either(&[Text, List(ANY, &Tagged("type", &[TEXT_BLOCK]))]);
+
+#[rustfmt::skip]
+const IMAGE_BLOCK: Kind = (&["image"], Object(&[TYPE, &[("source", Must(Tagged("type", &[
+    (&["base64"], Object(&[&[
+        ("media_type", Must(Word(&["image/png", "image/jpeg", "image/gif", "image/webp"]))),
+        ("data", Must(Text)),
+    ]])),
+    (&["url"], Object(&[IMAGE_URL])),
+])))]]));
 
 // Tools and grammars.
 

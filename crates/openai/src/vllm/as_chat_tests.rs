@@ -245,8 +245,8 @@ fn what_cannot_be_honoured_is_refused_by_the_name_that_the_client_gave_it() {
     let result = json!({"type": "tool_result", "tool_use_id": "1", "content": [image]});
     let edits = json!({"edits": [{"type": "clear_tool_uses_20250919"}]});
     for (route, fields, path) in [
-        (MESSAGES, user(&image), "messages[0].content[0].type"),
-        (MESSAGES, user(&result), "messages[0].content[0].content[0].type"),
+        (MESSAGES, user(&image), "messages[0].content[0].source.url"),
+        (MESSAGES, user(&result), "messages[0].content[0].content[0].source.url"),
         (MESSAGES, json!({"max_tokens": null}), "max_tokens"),
         (MESSAGES, json!({"tools": [{"type": "web_search_20250305"}]}), "tools[0].type"),
         (MESSAGES, json!({"mcp_servers": [{"url": "http://10.0.0.1"}]}), "mcp_servers"),

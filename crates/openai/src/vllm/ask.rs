@@ -5,12 +5,12 @@ use std::mem;
 use std::sync::Arc;
 
 use baton_gateway::{Error, Prompt};
-use baton_protocol::{CONTEXT_TOKENS_MAX, Sampling, Tenant, TokenId};
+use baton_protocol::{Attachments, CONTEXT_TOKENS_MAX, Sampling, Tenant, TokenId};
 use serde::de::IgnoredAny;
 
 use super::allowed::RESPONSES;
 use super::marks::text_of;
-use super::rendered::{Rendered, SamplingParams};
+use super::rendered::{Rendered, SamplingParams, check_room_for_images};
 use super::shown::FullerVocabulary;
 use super::thinking::Thinking;
 use super::{Draft, Plan, Vllm, plan, samples, settings};
@@ -116,7 +116,11 @@ impl Common<'_> {
             ask.usage = Usage::Continuous { prompt_tokens: tokens.len() as u32 };
         }
         let extras = draft.shown.extras((index, &tokens), ask.stream, || self.text(&tokens))?;
+        let adapter = self.model.adapter.as_ref();
+        let images = rendered.images.map(|it| it.get().into());
+        let attachments = Attachments { adapter: adapter.map(|it| it.digest), images };
         ask.sampling = Sampling {
+            attachments: (attachments != Attachments::default()).then(|| attachments.into()),
             opaque: Some(self.opaque.clone()),
             logprobs: plan.logprobs.as_ref().map(|it| it.per_token),
             scores: extras.as_ref().and_then(|it| it.scores),
@@ -126,6 +130,7 @@ impl Common<'_> {
             ..ask.sampling
         };
         ask.max_tokens = samples::fit_log((draft.route.limit, draft.max_tokens.is_some()), &ask)?;
+        check_room_for_images(&ask.sampling, tokens.len() + ask.max_tokens as usize)?;
         ask.constraint = plan.setup.constraint.clone();
         ask.stop = ask.stop.map(|it| it.with_min_tokens(params.min_tokens));
         ask.lead = unfinished_character(&**vllm, &tokens);
@@ -151,7 +156,10 @@ impl Common<'_> {
                 (plan.logprobs.clone().unwrap_or(none), extras.unwrap_or_default());
             ask.table = Some(Box::new(LogprobTable::new(wanted, extras, vllm.clone())));
         }
-        let prompt = Prompt::new(self.tenant, &ask.cache_salt, tokens);
+        // An answer that is resumed keeps its version of the adapter, so only the name counts here.
+        let salt = adapter.map(|it| format!("{:?}{}", it.name, ask.cache_salt));
+        let salt = salt.as_deref().unwrap_or(&ask.cache_salt);
+        let prompt = Prompt::with_images(self.tenant, salt, tokens, rendered.marks);
         Ok((ask, prompt.with_time(rendered.rendered_at)))
     }
 

@@ -106,7 +106,7 @@ pub(super) fn continued(options: &Found, prompt: &Found) -> Result<String, Error
         let why = "`continue_final_message` would cut the last message's `tool_calls` out of the prompt. Put the text in a message after it.";
         return Err(Error::invalid(Some(CONTINUES), why));
     }
-    let texts = field(last, "content").and_then(|it| texts(it).ok());
+    let texts = texts(field(last, "content"));
     Ok(texts.unwrap_or_default().join("\n").trim().to_owned())
 }
 

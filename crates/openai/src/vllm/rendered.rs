@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use baton_gateway::{Code, Error};
-use baton_protocol::{LocalTime, TokenId};
+use baton_gateway::{Code, Error, ImageMark};
+use baton_protocol::{BLOCK_TOKENS, BlockHash, LocalTime, Sampling, TokenId};
 use baton_runtime::FRAME_BYTES_MAX;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,11 @@ pub(super) struct Rendered<'a> {
     pub(super) token_ids: Vec<TokenId>,
     #[serde(skip_serializing)]
     pub(super) features: Option<IgnoredAny>,
+    /// `baton_kv` puts these two in the place of `features`.
+    #[serde(borrow, skip_serializing)]
+    pub(super) images: Option<&'a RawValue>,
+    #[serde(default, skip_serializing)]
+    pub(super) marks: Vec<ImageMark>,
     /// Added by `baton_kv`, if the template has read the clock.
     #[serde(skip_serializing)]
     pub(super) rendered_at: Option<LocalTime>,
@@ -84,6 +89,22 @@ impl<'a> Rendered<'a> {
         let opaque = serde_json::to_string(self).expect("it is JSON");
         (opaque.len() <= OPAQUE_BYTES_MAX).then_some(opaque).ok_or(Error::invalid(None, why))
     }
+}
+
+/// Images cross to each worker in one frame, beside the sampling or the sequence, with its blocks' names.
+pub(super) fn check_room_for_images(sampling: &Sampling, tokens_max: usize) -> Result<(), Error> {
+    const REST_OF_AN_ORDER_BYTES: usize = 4096;
+    let sequence = tokens_max * (size_of::<TokenId>() + size_of::<BlockHash>() / BLOCK_TOKENS);
+    let beside =
+        sequence + sampling.opaque.as_ref().map_or(0, |it| it.len()) + REST_OF_AN_ORDER_BYTES;
+    let room = FRAME_BYTES_MAX.saturating_sub(beside);
+    if sampling.image_bytes() > room {
+        let why = format!(
+            "This request's images may have {room} bytes in all, in base64. Send fewer or smaller ones."
+        );
+        return Err(Code::TooLarge.saying(why));
+    }
+    Ok(())
 }
 
 /// Those of vLLM's that the gateway reads.

@@ -40,6 +40,7 @@ const SILENT_AFTER: Duration = Duration::from_millis(800);
 
 /// A long body is allowed this much more.
 const TIME_PER_KIB: Duration = Duration::from_millis(2);
+const TIME_PER_IMAGE: Duration = Duration::from_millis(250);
 
 const NO_ANSWER: Error =
     Code::Unavailable.because("No vLLM is there to read the request. Try again later.");
@@ -118,8 +119,9 @@ impl Renderers {
         draft: &mut Draft,
     ) -> Result<Bytes, Error> {
         let queue = &self.queues[usize::from(tenant.0[0])];
-        limit.time =
-            limit.time.max(RENDER_WAIT_MAX + TIME_PER_KIB * (draft.request.len() >> 10) as u32);
+        let more = TIME_PER_KIB * (draft.request.len() >> 10) as u32
+            + TIME_PER_IMAGE * draft.images.count as u32;
+        limit.time = limit.time.max(RENDER_WAIT_MAX + more);
         let weight = draft.weight.clamp(1, RENDERS_PER_QUEUE_MAX) as u32;
         let render = async {
             let _permits = (queue.acquire_many(weight).await, self.renders.acquire().await);

@@ -24,6 +24,8 @@ pub(super) enum Shape {
     Text,
     /// A string that vLLM parses as JSON.
     Arguments,
+    /// An image in a `data:` URL. vLLM would fetch any other.
+    Image,
     TokenId,
     /// One in quotes.
     TokenKey,
@@ -78,6 +80,13 @@ pub(super) struct Writer {
     objects: usize,
     objects_max: usize,
     brackets: usize,
+    pub(super) images: ImageCount,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct ImageCount {
+    pub(super) count: usize,
+    pub(super) bytes: usize,
 }
 
 /// What is wrong, and where in its field.
@@ -88,7 +97,13 @@ struct Fault {
 
 impl Writer {
     pub(super) fn new(objects_max: usize) -> Self {
-        Self { bytes: vec![b'{'], objects: 0, objects_max, brackets: 0 }
+        Self {
+            bytes: vec![b'{'],
+            objects: 0,
+            objects_max,
+            brackets: 0,
+            images: ImageCount::default(),
+        }
     }
 
     /// Writes fields of a body.
@@ -167,6 +182,11 @@ impl Writer {
                     return Err(Fault::new("has too many lists and objects"));
                 }
                 true
+            }
+            Shape::Image => {
+                self.images.count += 1;
+                self.images.bytes += json.get().len();
+                parsed::<String>(json).is_some_and(|it| it.starts_with("data:image/"))
             }
             Shape::TokenId => parsed::<u32>(json).is_some(),
             Shape::TokenKey => parsed::<String>(json).is_some_and(|it| it.parse::<u32>().is_ok()),
@@ -260,9 +280,12 @@ impl Shape {
             Self::Integer | Self::Number | Self::Between(..) | Self::TokenId => {
                 json.starts_with(|it: char| it == '-' || it.is_ascii_digit())
             }
-            Self::Text | Self::Arguments | Self::TokenKey | Self::Word(_) | Self::Synonyms(_) => {
-                json.starts_with('"')
-            }
+            Self::Text
+            | Self::Arguments
+            | Self::Image
+            | Self::TokenKey
+            | Self::Word(_)
+            | Self::Synonyms(_) => json.starts_with('"'),
             Self::List(..) => json.starts_with('['),
             Self::Schema | Self::Map(..) | Self::Object(_) | Self::Tagged(..) => {
                 json.starts_with('{')
@@ -280,6 +303,7 @@ impl fmt::Display for Shape {
             Self::Number => "a number".into(),
             Self::Between(least, most) => format!("a number from {least} to {most}"),
             Self::Text | Self::Arguments => "a string".into(),
+            Self::Image => "an image in a `data:` URL, since no URL is fetched".into(),
             Self::TokenId | Self::TokenKey => "a token id".into(),
             Self::Word(words) | Self::Synonyms(words) => one_of(words.iter()),
             Self::List(..) => "a list".into(),

@@ -115,7 +115,7 @@ fn last_message(prompt: &Found, takes_its_role: bool) -> String {
     let last: BTreeMap<String, &RawValue> = last.and_then(parsed).unwrap_or_default();
     let is_echoed =
         takes_its_role || last.get("role").is_some_and(|it| is_same(it, "\"assistant\""));
-    let texts = last.get("content").filter(|_| is_echoed).and_then(|it| texts(it).ok());
+    let texts = last.get("content").filter(|_| is_echoed).and_then(|it| texts(Some(it)).ok());
     texts.unwrap_or_default().join("\n")
 }
 

@@ -6,7 +6,10 @@ use serde::Deserialize;
 use serde_json::Result;
 use serde_json::value::RawValue;
 
-use super::{Body, Conversation, Message, NamedSchema, is_string, read, texts, texts_if_any};
+use super::{
+    Body, Conversation, GivenPart, Message, NamedSchema, Part, Source, is_string, parts, read,
+    texts,
+};
 
 /// Claude Code begins its system prompt with such a line. It is meant for Anthropic's servers, and
 /// differs in every request, so no prefix would ever be found in a cache.
@@ -34,6 +37,7 @@ struct Block {
     #[serde(alias = "input")]
     content: Option<Box<RawValue>>,
     is_error: bool,
+    source: Option<Source>,
 }
 
 #[derive(Deserialize)]
@@ -97,9 +101,10 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
 
 fn add(conversation: &mut Conversation, Turn { role, content }: Turn) -> Result<()> {
     if role == "system" {
-        let text: String = texts(&content)?.iter().map(|it| without_billing_header(it)).collect();
+        let text: String =
+            texts(Some(&content))?.iter().map(|it| without_billing_header(it)).collect();
         if !text.is_empty() {
-            conversation.push(&role, vec![text]);
+            conversation.push(&role, vec![Part::Text { text }]);
         }
         return Ok(());
     }
@@ -109,9 +114,10 @@ fn add(conversation: &mut Conversation, Turn { role, content }: Turn) -> Result<
         read(&content)?
     };
     let (mut message, mut has_results) = (Message { role, ..Message::default() }, false);
-    for Block { r#type, text, id, name, content, is_error } in blocks {
+    for Block { r#type, text, id, name, content, is_error, source } in blocks {
         match &*r#type {
-            "text" => message.content.0.extend((!text.is_empty()).then_some(text)),
+            "text" => message.content.0.extend((!text.is_empty()).then_some(Part::Text { text })),
+            "image" => message.content.0.push(GivenPart { source, ..GivenPart::default() }.into()),
             "thinking" => message.add_reasoning(&text),
             "tool_use" => {
                 message.add_call(&id, &name, content.as_deref().map_or("{}", RawValue::get))
@@ -119,8 +125,15 @@ fn add(conversation: &mut Conversation, Turn { role, content }: Turn) -> Result<
             "tool_result" => {
                 // A chat's result has no field that says so.
                 let verdict = if is_error { "Error: " } else { "" };
-                let text = texts_if_any(content.as_deref())?.join("\n");
-                conversation.push_result(id, vec![format!("{verdict}{text}")]);
+                let (texts, images): (Vec<_>, _) = parts(content.as_deref())?
+                    .into_iter()
+                    .partition(|it| matches!(it, Part::Text { .. }));
+                let text = Vec::from_iter(texts.into_iter().filter_map(Part::into_text)).join("\n");
+                conversation.push_result(id, vec![Part::Text { text: format!("{verdict}{text}") }]);
+                // As in vLLM, since many templates have no place for one in a result.
+                if !images.is_empty() {
+                    conversation.push("user", images);
+                }
                 has_results = true;
             }
             // Redacted thinking, which no model here could read.

@@ -12,8 +12,7 @@ use std::collections::BTreeMap;
 
 use baton_parser::ToolKind;
 use serde::de::DeserializeOwned;
-use serde::ser::{SerializeSeq, Serializer};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -43,7 +42,7 @@ struct Conversation(Vec<Message>);
 #[derive(Default, Serialize)]
 struct Message {
     role: String,
-    content: Texts,
+    content: Parts,
     #[serde(skip_serializing_if = "Option::is_none")]
     reasoning: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -52,9 +51,40 @@ struct Message {
     tool_call_id: Option<String>,
 }
 
-/// A message's content. Several texts are its parts, which vLLM joins as the template needs.
+/// A message's content, which vLLM joins as the template needs. A lone text is written as a string.
 #[derive(Default)]
-struct Texts(Vec<String>);
+struct Parts(Vec<Part>);
+
+/// It is read from a part or a block of any route.
+#[derive(Deserialize, Serialize)]
+#[serde(from = "GivenPart", tag = "type", rename_all = "snake_case")]
+enum Part {
+    Text { text: String },
+    ImageUrl { image_url: Url },
+}
+
+#[derive(Serialize)]
+struct Url {
+    url: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct GivenPart {
+    #[serde(alias = "refusal")]
+    text: String,
+    image_url: Option<String>,
+    source: Option<Source>,
+}
+
+/// Of one of Anthropic's images.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Source {
+    url: Option<String>,
+    media_type: String,
+    data: String,
+}
 
 /// A chat's `function`.
 #[derive(Deserialize, Serialize)]
@@ -137,22 +167,23 @@ impl Body {
 }
 
 impl Conversation {
-    fn push(&mut self, role: &str, texts: Vec<String>) -> &mut Message {
-        self.0.push(Message { role: role.into(), content: Texts(texts), ..Message::default() });
+    fn push(&mut self, role: &str, parts: Vec<Part>) -> &mut Message {
+        self.0.push(Message { role: role.into(), content: Parts(parts), ..Message::default() });
         self.0.last_mut().expect("it was just pushed")
     }
 
     fn gather_system_messages(&mut self) {
         let messages = self.0.extract_if(.., |it| it.role == "system");
-        let text = Vec::from_iter(messages.flat_map(|it| it.content.0)).join("\n\n");
+        let text = Vec::from_iter(messages.flat_map(|it| it.content.0).filter_map(Part::into_text))
+            .join("\n\n");
         if !text.is_empty() {
-            self.push("system", vec![text]);
+            self.push("system", vec![Part::Text { text }]);
             self.0.rotate_right(1);
         }
     }
 
-    fn push_result(&mut self, call_id: String, texts: Vec<String>) {
-        self.push("tool", texts).tool_call_id = Some(call_id);
+    fn push_result(&mut self, call_id: String, parts: Vec<Part>) {
+        self.push("tool", parts).tool_call_id = Some(call_id);
     }
 }
 
@@ -167,16 +198,29 @@ impl Message {
     }
 }
 
-impl Serialize for Texts {
+impl Serialize for Parts {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.0.len() <= 1 {
-            return serializer.serialize_str(self.0.first().map_or("", |it| it));
+        match &self.0[..] {
+            [] => serializer.serialize_str(""),
+            [Part::Text { text }] => serializer.serialize_str(text),
+            parts => parts.serialize(serializer),
         }
-        let mut parts = serializer.serialize_seq(None)?;
-        for text in &self.0 {
-            parts.serialize_element(&json!({"type": "text", "text": text}))?;
-        }
-        parts.end()
+    }
+}
+
+impl Part {
+    fn into_text(self) -> Option<String> {
+        if let Self::Text { text } = self { Some(text) } else { None }
+    }
+}
+
+impl From<GivenPart> for Part {
+    fn from(GivenPart { text, image_url, source }: GivenPart) -> Self {
+        let inline = |Source { url, media_type, data }| {
+            url.unwrap_or_else(|| format!("data:{media_type};base64,{data}"))
+        };
+        let url = image_url.or(source.map(inline));
+        url.map_or(Self::Text { text }, |url| Self::ImageUrl { image_url: Url { url } })
     }
 }
 
@@ -188,20 +232,15 @@ fn is_string(json: &RawValue) -> bool {
     json.get().starts_with('"')
 }
 
-/// Of a string, or of a list of parts.
-pub(super) fn texts(json: &RawValue) -> Result<Vec<String>> {
-    #[derive(Deserialize)]
-    struct Part {
-        #[serde(alias = "refusal")]
-        text: String,
+/// Of a string or a list, in a field that may be absent.
+fn parts(json: Option<&RawValue>) -> Result<Vec<Part>> {
+    match json {
+        Some(json) if is_string(json) => Ok(vec![Part::Text { text: read(json)? }]),
+        json => json.map_or(Ok(Vec::new()), read),
     }
-    if is_string(json) {
-        return Ok(vec![read(json)?]);
-    }
-    Ok(read::<Vec<Part>>(json)?.into_iter().map(|it| it.text).collect())
 }
 
-/// Likewise, of a field that may be absent.
-fn texts_if_any(json: Option<&RawValue>) -> Result<Vec<String>> {
-    json.map_or(Ok(Vec::new()), texts)
+/// Likewise, without the images.
+pub(super) fn texts(json: Option<&RawValue>) -> Result<Vec<String>> {
+    Ok(parts(json)?.into_iter().filter_map(Part::into_text).collect())
 }

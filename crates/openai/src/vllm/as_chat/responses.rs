@@ -6,7 +6,7 @@ use serde_json::value::RawValue;
 use serde_json::{Result, json};
 
 use super::tools::{self, flat_name};
-use super::{Body, Conversation, Message, is_string, read, texts, texts_if_any};
+use super::{Body, Conversation, Message, Part, is_string, parts, read, texts};
 
 /// The word in `include` that asks for them.
 pub(in crate::vllm) const LOGPROBS: &str = "message.output_text.logprobs";
@@ -41,11 +41,11 @@ struct Reasoning {
 pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
     let (mut conversation, mut is_continued) = (Conversation::default(), false);
     if let Some(text) = body.take::<String>("instructions")?.filter(|it| !it.is_empty()) {
-        conversation.push("system", vec![text]);
+        conversation.push("system", vec![Part::Text { text }]);
     }
     let input: Box<RawValue> = body.take("input")?.ok_or_else(|| Error::missing_field("input"))?;
     if is_string(&input) {
-        conversation.push("user", texts(&input)?);
+        conversation.push("user", parts(Some(&input))?);
     } else {
         let mut items = read::<Vec<Item>>(&input)?.into_iter();
         while let Some(item) = items.next() {
@@ -85,7 +85,7 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
 }
 
 fn add(conversation: &mut Conversation, item: Item) -> Result<()> {
-    let content = texts_if_any(item.content.as_deref())?;
+    let content = parts(item.content.as_deref())?;
     match &*item.r#type {
         kind @ ("function_call" | "custom_tool_call") => {
             let name = flat_name(item.namespace.as_deref(), &item.name);
@@ -99,8 +99,8 @@ fn add(conversation: &mut Conversation, item: Item) -> Result<()> {
             conversation.push_result(item.call_id, content)
         }
         "reasoning" => {
-            let summary = texts_if_any(item.summary.as_deref())?;
-            let text = if content.is_empty() { summary } else { content }.join("\n");
+            let given = if content.is_empty() { item.summary } else { item.content };
+            let text = texts(given.as_deref())?.join("\n");
             // Another provider's may be all encrypted, and no model here could read that.
             if !text.is_empty() {
                 turn(conversation, |it| it.reasoning.is_none()).add_reasoning(&text);
