@@ -27,7 +27,10 @@ So the file travels in `Reserve` and in `Prefill`, as text that neither the gate
 
 The cost is that an image is unpacked three times, where plain vLLM does so once. Nothing here has been timed on a quiet machine.
 
-Two faults were found by reading, where the worker cuts a prompt into chunks. A chunk could end inside an image whose tokens attend to each other, as Gemma 3's do.
+SmolVLM's encoder takes about 2 s on a core, which the worker took for a hang: both images of the first run through a gateway got 503. The tiny model had hidden that.
+Work with images now has 30 s more, and its first token may be late while the engine is at it.
+
+Two more faults were found by reading, where the worker cuts a prompt into chunks. A chunk could end inside an image whose tokens attend to each other, as Gemma 3's do.
 And a prompt that waits for its next chunk holds its image in the encoder's cache, which the next prompt may need. It now gives way, as it does for blocks.
 
 ## What names an adapter

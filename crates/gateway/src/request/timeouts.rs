@@ -212,7 +212,9 @@ impl Request {
     /// How long that source may take over the prompt before the request is failed.
     pub(super) fn limit_at(&self, context: &Context, source: LinkId) -> FirstTokenLimit {
         let source = context.router.capabilities(source);
-        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN;
+        // An image may take as long as many more tokens than it has.
+        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN
+            || self.details.chat.sampling.image_bytes() > 0;
         let fails_at = self.details.deadlines.fails_at(context.objective);
         FirstTokenLimit {
             due_in: fails_at.saturating_sub(context.awake + context.router.delivery.margin()),

@@ -28,6 +28,7 @@ pub(in crate::worker) struct Prompt {
     pub(super) admitted: Waiting,
     /// If it has any, nothing that is cached counts.
     pub(super) scores: Option<u8>,
+    pub(super) has_images: bool,
     /// These two are here until the engine is given them.
     pub(super) attachments: Option<Box<protocol::Attachments>>,
     pub(super) sequence: Vec<TokenId>,

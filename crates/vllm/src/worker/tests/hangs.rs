@@ -29,6 +29,23 @@ fn vllm_has_time_to_compute_a_paused_stream_again() {
 }
 
 #[test]
+fn an_engine_has_time_to_encode_images() {
+    let (mut worker, mut call) = (greeted(worker(Role::Prefill)), prompt(1, 0, 1000));
+    let Call::Prefill(order) = &mut call else { unreachable!() };
+    let images = Some("[]".into());
+    order.attachments = Some(Box::new(baton_protocol::Attachments { adapter: None, images }));
+    assert!(is_admitted(&mut worker, call));
+    assert!(!blames(&mut worker, 0, 29_000));
+    worker.tick(ms(29_000));
+    assert!(
+        actions(&mut worker)
+            .iter()
+            .any(|it| matches!(it, Action::Reply(_, Reply::Progress { .. })))
+    );
+    assert!(blames(&mut worker, 29_100, 35_000));
+}
+
+#[test]
 fn a_slow_copy_is_waited_for_until_it_stands_still() {
     let mut prefill = greeted(worker(Role::Prefill));
     assert!(is_admitted(&mut prefill, prompt(1, 0, 1000)));
