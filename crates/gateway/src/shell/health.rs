@@ -4,6 +4,7 @@
 //! It therefore steps aside whenever another gateway can admit more, and stays if all lack the same.
 //! See journal/bugs/one-sick-gateway-took-every-request.md.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -27,7 +28,7 @@ pub enum HealthCheck {
 
 #[derive(Default)]
 pub(super) struct Health {
-    pub(super) has_been_ready: bool,
+    has_been_ready: Cell<bool>,
     is_leaving: bool,
     is_about_to_stop: bool,
     /// The models for which no renderer answers.
@@ -72,7 +73,7 @@ impl GatewayShell {
             }
             HealthCheck::InService => self.takes_requests() && !self.is_outdone(),
             HealthCheck::Cancels => {
-                let has_lease = self.health.has_been_ready || self.gateway.ids().is_ready();
+                let has_lease = self.has_been_ready() || self.gateway.ids().is_ready();
                 let has_ended = self.gateway.has_left() || self.gateway.lease_lost().is_some();
                 has_lease && !self.health.is_about_to_stop && !has_ended
             }
@@ -107,8 +108,13 @@ impl GatewayShell {
     }
 
     fn takes_requests(&self) -> bool {
-        // That is noted only at a tick, and no check may pass before this one does.
-        (self.health.has_been_ready || self.gateway.is_ready()) && !self.health.is_leaving
+        self.has_been_ready() && !self.health.is_leaving
+    }
+
+    /// Whoever sees it ready notes that, so it never turns false again, however brief that was.
+    pub(super) fn has_been_ready(&self) -> bool {
+        self.health.has_been_ready.update(|it| it || self.gateway.is_ready());
+        self.health.has_been_ready.get()
     }
 
     fn is_outdone(&self) -> bool {
