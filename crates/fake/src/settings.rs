@@ -101,7 +101,7 @@ impl Settings {
             is_rdma: self.transport == Transport::Rdma,
             dials_nics: true,
             pass_cost: Cost::new(WORK.pass_overhead(), token_work, pass_attention, pace),
-            step_cost: Cost::new(WORK.step(0, 0), stream_work, step_attention, pace),
+            step_cost: Cost::new(WORK.step(0, 0), stream_work, step_attention, pace).steady(),
             tier: Tier {
                 addresses: self.address.clone(),
                 tokens: (sidecar.host.size() * PAGE_TOKENS) as u64,

@@ -70,6 +70,8 @@ pub(super) struct Totals {
     /// Those that the engine has yet to be asked for, and all those that have yet to come.
     promised: usize,
     pub(super) receiving: usize,
+    /// Their tokens, less those that this worker has cached.
+    pub(super) tokens_to_come: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -136,6 +138,7 @@ impl Limits {
                     let is_promised = stream.job.is_none() && !stream.is_own_source;
                     totals.promised += own * usize::from(is_promised);
                     totals.receiving += own;
+                    totals.tokens_to_come += stream.tokens_to_come as usize;
                     &mut totals.arriving[class]
                 }
             };

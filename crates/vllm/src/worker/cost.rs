@@ -14,6 +14,9 @@ const SAMPLES_MIN: usize = 3;
 /// An engine that is given no work has no way to show that it has recovered.
 const MEMORY: Duration = Duration::from_secs(2);
 
+/// See [`Cost::steady`].
+const DELAY_WEIGHT: f64 = 4.0;
+
 /// The cost of a pass or of a step: a base, a part for each token that it computes, and a part for each
 /// earlier token to which one of those attends.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +25,7 @@ pub struct Cost {
     each: Duration,
     attention_nanos: f64,
     usual_pace: f64,
+    is_steady: bool,
     measured_pace: f64,
     measured_at: Duration,
     /// A ring, with the work and the wall time of each, in seconds.
@@ -43,11 +47,18 @@ impl Cost {
             each,
             attention_nanos,
             usual_pace,
+            is_steady: false,
             measured_pace: usual_pace,
             measured_at: Duration::ZERO,
             samples: Default::default(),
             samples_seen: 0,
         }
+    }
+
+    /// For work that always takes its usual time, unless its host is short of CPU. Such a host is uneven and
+    /// must keep a margin, so its delays count several times, as a deviation does in TCP's timeout.
+    pub fn steady(self) -> Self {
+        Self { is_steady: true, ..self }
     }
 
     /// Fits a line to the times for one and for `count`. The slope stays positive, whatever the noise.
@@ -120,7 +131,9 @@ impl Cost {
             (self.recent().iter().map(|it| it[part]).sum::<f64>() - worst[part]).max(0.0)
         });
         if self.samples_seen >= SAMPLES_MIN && work > 0.0 {
-            self.measured_pace = took / work;
+            let delay = took / work - self.usual_pace;
+            self.measured_pace = self.usual_pace
+                + if self.is_steady { DELAY_WEIGHT * delay.max(0.0) } else { delay };
         }
     }
 
@@ -154,6 +167,16 @@ mod tests {
         };
         assert_eq!(run(&[125, 125, 5000, 125]), (1.0, 1.0));
         assert_eq!(run(&[500; SAMPLES_MAX]), (4.0, 1.0));
+    }
+
+    #[test]
+    fn steady_work_is_never_quicker_than_usual_and_its_delays_count_four_times() {
+        let pace_at = |seconds| {
+            let (mut cost, took) = (Cost::default().steady(), Duration::from_secs(seconds));
+            (1..=4).for_each(|count| cost.observe(count * took, Duration::from_secs(8), took));
+            cost.pace()
+        };
+        assert_eq!([7, 8, 10].map(pace_at), [1.0, 1.0, 2.0]);
     }
 
     #[test]

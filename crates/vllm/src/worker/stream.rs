@@ -37,6 +37,8 @@ pub(super) struct Stream {
     pub(super) blocks: Arc<[BlockHash]>,
     pub(super) cached: usize,
     pub(super) shared: usize,
+    /// How many of its tokens neither of the engine's caches had.
+    pub(super) tokens_to_come: u32,
     /// This worker computes its prompt.
     pub(super) is_own_source: bool,
     /// The engine has said that its pages have all come.
@@ -75,6 +77,7 @@ impl Stream {
             blocks: Arc::default(),
             cached: 0,
             shared: 0,
+            tokens_to_come: 0,
             is_own_source: false,
             has_joined: false,
             held_since: None,

@@ -52,6 +52,8 @@ impl Decode {
         let free_tokens =
             |class| in_tokens(limits.pool_blocks.saturating_sub(self.reserved(class, &totals)));
         (load.step_time, load.stream_time) = (cost.time(steps.work), cost.of_one_more());
+        // Or an idle engine that was slow when it was measured would be the last to be given a stream.
+        load.step_time *= u32::from(!self.is_measured || steps.streams > 0);
         let (gap, empty) = (gap.max(load.step_time), cost.of(0));
         let share = |class| match self.share(class, &totals) as f32 {
             0.0 => 0.0,
@@ -59,7 +61,7 @@ impl Decode {
         };
         (load.streams, load.decode_share) = (steps.streams as u32, share(Class::Interactive));
         load.free_tokens = free_tokens(Class::Interactive);
-        load.arriving_tokens = in_tokens(totals.receiving) as u32;
+        load.arriving_tokens = totals.tokens_to_come as u32;
         load.batch = (steps.batch_streams > 0).then(|| BatchLoad {
             step_time: cost.time(steps.batch_work),
             streams: steps.batch_streams as u32,

@@ -454,3 +454,15 @@ fn a_cached_prefix_that_streams_share_is_counted_once_whichever_leaves() {
     };
     assert_eq!([false, true].map(admitted), [(2, 320), (8, 320 + 6 * 2)]);
 }
+
+#[test]
+fn an_idle_engine_reports_the_shortest_step_however_slow_it_was_measured_to_be() {
+    let mut worker = worker(Role::Decode);
+    let step_time = |worker: &Worker| match worker.load() {
+        Reply::Load(load) => load.step_time,
+        _ => unreachable!(),
+    };
+    assert_eq!(step_time(&worker), Duration::ZERO);
+    assert!(is_admitted(&mut worker, reserve(1, 0)));
+    assert_eq!(step_time(&worker), ms(50));
+}
