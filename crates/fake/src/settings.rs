@@ -59,6 +59,10 @@ impl Settings {
         self.cache_pages.unwrap_or(default) as usize
     }
 
+    pub(crate) fn takes_pages(&self) -> bool {
+        self.role == Role::Decode || self.is_elastic
+    }
+
     pub(crate) fn worker(&self) -> Worker {
         let stages = Stages { role: self.role, is_elastic: self.is_elastic };
         Worker::new(stages, Some(self.itl_objective)).serving(self.served.clone())
@@ -108,6 +112,7 @@ impl Settings {
                 // Pages arrive in the engine's own memory, for which a stream has been admitted.
                 staging_tokens: u64::MAX,
                 serves_blocks: true,
+                only_sends: !self.takes_pages(),
                 nic: self.nic_address.clone(),
             },
         }

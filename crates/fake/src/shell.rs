@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Reply, Role};
+use baton_protocol::{Call, CallerId, Reply};
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use baton_transfer::devices::{Devices, Event, Host, Supervisor};
 use baton_transport::process::Setup;
@@ -44,7 +44,7 @@ pub fn start(options: Options) -> io::Result<(Driver<NodeShell>, Supervisor)> {
         options;
     let (page_bytes, address) = (sealed_bytes(settings.layout), settings.nic_address.clone());
     let encryption = settings.encryption;
-    let takes_pages = settings.role == Role::Decode || settings.is_elastic;
+    let takes_pages = settings.takes_pages();
     let mut callers = Callers::default();
     callers.set_unreached_nic(takes_pages.then(|| address.clone()));
     let memory = SharedMemory::create(pages, page_bytes)?;
