@@ -45,6 +45,9 @@ vLLM reads an adapter's path again whenever it has evicted the weights, which by
 
 A rank that refuses to load ends the engine. So the engine first fails the requests of an adapter whose files have changed and which would have to be read. A change after that check still ends it.
 
+vLLM asserts that a step has at most `--max-loras` adapters, but counts only the requests that the step advances. Two prompts that took turns could each get in, and their next chunks together ended the engine.
+A request now joins the batch only if all that are in it leave a slot, and a worker refuses one that would wait for another adapter's streams.
+
 The gateway chooses a version when it parses a request, and the ID table keeps that with the answer's beginning. A first design put the version in the prompt's digest.
 A resume at a gateway that preferred the newer one would then have failed, though workers with the older were there.
 

@@ -24,7 +24,7 @@ class Chunks:
         # The streams that steps leave out. One that is paused would hold up all that wait behind it.
         self._held: set[Request] = set()
         self._lacked_blocks = False
-        # Of the cache that holds an image's embeddings until all of its tokens have been computed.
+        # For an adapter in the batch, or in the cache that holds an image until it has been computed.
         self._lacked_room = False
         # It has this name from 0.36 on.
         name = "_clip_prefill_chunk_end"
@@ -81,7 +81,7 @@ class Chunks:
 
         setattr(scheduler, name, clip_chunk)
         scheduler.encoder_cache_manager.can_allocate = can_allocate
-        scheduler._handle_blocked_waiting_request = lambda it: self._may_run(it) and is_ready(it)
+        scheduler._handle_blocked_waiting_request = lambda it: self._may_join(it) and is_ready(it)
         scheduler.kv_cache_manager.allocate_slots, scheduler.schedule = allocate_slots, schedule
 
     def allow(self, request: Request, tokens: int) -> None:
@@ -108,7 +108,8 @@ class Chunks:
         scheduler = self._scheduler
         others = (it for it in scheduler.requests.values() if it.status != RequestStatus.RUNNING)
         is_full = len(scheduler.running) >= scheduler.max_num_active_reqs
-        is_in_the_way = self._lacked_blocks or (self._lacked_room and request.has_encoder_inputs)
+        takes_room = request.has_encoder_inputs or request.lora_request is not None
+        is_in_the_way = self._lacked_blocks or (self._lacked_room and takes_room)
         return is_in_the_way or (is_full and any(map(self._may_run, others)))
 
     def take_ended(self) -> list[tuple[Request, dict[str, object]]]:
@@ -117,6 +118,17 @@ class Chunks:
         ended = [it for it in ended if not it.is_finished()]
         self._under_way.difference_update(ended)
         return [(it, {"Computed": _progress(it)}) for it in ended]
+
+    def _may_join(self, request: Request) -> bool:
+        """vLLM counts only the adapters of this step, and would end if a later one had too many."""
+        if not self._may_run(request):
+            return False
+        if request.lora_request is None:
+            return True
+        others = {it.lora_request for it in self._scheduler.running} - {None, request.lora_request}
+        has_room = bool(len(others) < self._scheduler.lora_config.max_loras)
+        self._lacked_room |= not has_room
+        return has_room
 
     def _may_run(self, request: Request) -> bool:
         return request not in self._allowed or 0 not in (self._allowed[request], self._lent)

@@ -98,7 +98,7 @@ def events_of(output: EngineCoreOutput, params: SamplingParams, logprobs: Any) -
         events.append({"Scored": _listed(zip(ids.flat, _clamped(scores).flat, strict=True))})
     if handle := output.kv_transfer_params:
         cached_tokens = output.prefill_stats.num_cached_tokens if output.prefill_stats else 0
-        # vLLM adds a figure. Decode would take that for another handle than it began with.
+        # It has gained keys for routers. Decode would take it for another handle than it began with.
         handle = {key: it for key, it in handle.items() if key.startswith(("baton_", "do_remote_"))}
         return [*events, {"Staged": {"cached_tokens": cached_tokens, "handle": json.dumps(handle)}}]
     if params.logprobs and logprobs is not None:

@@ -217,7 +217,7 @@ def test_a_conversation_with_images_is_prefilled_once(rig: Rig) -> None:
         name = "vllm:prompt_tokens_by_source_total"
         return sum(it.metrics().sum(name, source="local_compute") for it in rig.decodes)
 
-    before = computed()
+    before, arrived = computed(), sum(rig.arrived())
     start, other = ([text(TEXT), image(picture(it), uuid="one"), text(TEXT)] for it in (7, 8))
     streams = [first := asked(start), asked(other), asked(start, tenant="stranger")]
     more = [
@@ -231,7 +231,7 @@ def test_a_conversation_with_images_is_prefilled_once(rig: Rig) -> None:
     assert [*map(cached, streams[:3])] == [0, 64, 0]
     assert cached(streams[3]) > first.usage["prompt_tokens"] - 32
     wait_until(lambda: computed() >= before + len(streams), "vLLM had counted them")
-    assert computed() == before + len(streams)
+    assert (computed() - before, sum(rig.arrived()) - arrived) == (len(streams), len(streams))
 
 
 def test_many_prompts_share_an_encoder_cache_that_holds_two_images(rig: Rig) -> None:

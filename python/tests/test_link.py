@@ -4,10 +4,12 @@ import itertools
 import random
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from test_cuts import SHAPES, text
 from toy_engine import BLOCK, Engine, Layer, engines
+from vllm.lora.request import LoRARequest
 from vllm.v1.request import Request
 
 from baton_kv import engine as orders
@@ -145,3 +147,17 @@ def test_a_secret_gives_the_proofs_of_a_node(
     for lines, wanted in [("salt old\nnew\nold\n", ["40f4", "c8a8"]), ("old\n", ["c8a8"])]:
         file.write_text(lines)
         assert [it.hex()[:4] for it in proofs(b"fingerprint")] == wanted
+
+
+def test_prompts_that_take_turns_never_have_more_adapters_than_a_step_may() -> None:
+    with engines(1, [Layer("full")]) as (engine,):
+        attached, engine.scheduler.lora_config = Attached(engine), SimpleNamespace(max_loras=1)
+        prompts = []
+        for number in 1, 2:
+            prompts.append(it := attached.start(text(2 * BLOCK + 1)))
+            it.lora_request = LoRARequest(f"tuned{number}", number, "folder")
+            attached.advance(it, BLOCK)
+            assert it.num_computed_tokens == BLOCK
+        for it in prompts:
+            attached.chunks.allow(it, 4 * BLOCK)
+        engine.finish(*prompts)

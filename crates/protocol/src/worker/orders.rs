@@ -9,8 +9,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Attachments, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class, NodeId,
-    RequestKey, Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
+    Account, AdapterDigest, Attachments, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class,
+    NodeId, RequestKey, Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
 };
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -133,6 +133,10 @@ pub struct Prefill {
 }
 
 impl Prefill {
+    pub fn adapter(&self) -> Option<AdapterDigest> {
+        self.attachments.as_ref()?.adapter
+    }
+
     pub fn account(&self) -> Account {
         Account::received(self.tenant, self.class, self.weight)
     }

@@ -106,6 +106,7 @@ pub async fn attend(
             }
             (shell.engine_pid, shell.sidecars) = (Some(description.pid), sidecars.clone());
             shell.callers.set_unreached_nic(unreached.clone());
+            shell.worker.decode.adapter_slots = description.adapter_slots;
             shell.worker.set_adapters(description.adapters.clone());
             shell.worker.engine_found(engine);
         });

@@ -170,6 +170,22 @@ fn detach(worker: &mut Worker, stream: u64, priority: Priority) -> (Option<usize
 }
 
 #[test]
+fn a_stream_is_refused_while_other_adapters_have_all_of_the_engines_slots() {
+    let mut worker = worker(Role::Decode);
+    worker.decode.adapter_slots = 1;
+    let admitted =
+        [(1, Some(7)), (2, Some(8)), (3, Some(7)), (4, None)].map(|(attempt, adapter)| {
+            let mut call = reserve(attempt, 0);
+            let Call::Reserve(it) = &mut call else { unreachable!() };
+            let adapter = adapter.map(baton_protocol::AdapterDigest);
+            it.sampling.attachments =
+                Some(Box::new(baton_protocol::Attachments { adapter, images: None }));
+            is_admitted(&mut worker, call)
+        });
+    assert_eq!(admitted, [true, false, true, true]);
+}
+
+#[test]
 fn a_tenant_that_fills_the_batch_leaves_room_for_another() {
     let mut worker = worker(Role::Decode);
     assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 8);
