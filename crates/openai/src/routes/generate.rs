@@ -154,12 +154,11 @@ impl Api {
         let Parsed { model, ask, prompt, digest, plan, waited } = parsed;
         self.check_usage_log(head)?;
 
+        let choices_per_prompt = plan.as_ref().map_or(1, |it| it.choices.into());
+        let images = choices_per_prompt * ask.sampling.image_bytes();
         // Admission counts only tokens, and a schema or an image may be far larger.
-        let held = ask
-            .sampling
-            .opaque
-            .as_ref()
-            .map(|it| it.len() + 4 * model.repeated.len() + ask.sampling.image_bytes());
+        let held =
+            ask.sampling.opaque.as_ref().map(|it| it.len() + 4 * model.repeated.len() + images);
         let held =
             held.map(|bytes| connection.memory().lease_for(Some(tenant), head.model_key, bytes));
         let (held, serving) = (held.transpose()?, connection.serve(tenant)?);
@@ -192,7 +191,6 @@ impl Api {
             let envelope = Envelope::new(RequestName::of(id), skipped, framing, ask.usage);
             Self::renderer(&model, dialect, ask, envelope.with_tier(tier))
         };
-        let choices_per_prompt = plan.as_ref().map_or(1, |it| it.choices.into());
         let skipped = head.skipped((1 + ask.later.len()) * choices_per_prompt);
         let usage = self.usage_of(id, &tenant_name, (&model, &chat), &ask.later, &skipped);
         let subscribe = |choice, mut chat: Chat| {

@@ -130,7 +130,7 @@ impl Common<'_> {
             ..ask.sampling
         };
         ask.max_tokens = samples::fit_log((draft.route.limit, draft.max_tokens.is_some()), &ask)?;
-        check_room_for_images(&ask.sampling, tokens.len() + ask.max_tokens as usize)?;
+        check_room_for_images(&ask.sampling, tokens.len() + ask.max_tokens as usize, plan.choices)?;
         ask.constraint = plan.setup.constraint.clone();
         ask.stop = ask.stop.map(|it| it.with_min_tokens(params.min_tokens));
         ask.lead = unfinished_character(&**vllm, &tokens);

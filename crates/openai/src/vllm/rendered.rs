@@ -16,6 +16,9 @@ use super::plan::Plan;
 /// What is rendered crosses to decode in one frame, with the prompt.
 const OPAQUE_BYTES_MAX: usize = FRAME_BYTES_MAX / 8;
 
+/// Each of a request's choices has a copy of its images, at its decode.
+const IMAGE_COPIES_BYTES_MAX: usize = 32 << 20;
+
 /// vLLM's `GenerateRequest`. What is written of it is a worker's [`baton_protocol::Sampling::opaque`].
 #[derive(Deserialize, Serialize)]
 pub(super) struct Rendered<'a> {
@@ -92,12 +95,17 @@ impl<'a> Rendered<'a> {
 }
 
 /// Images cross to each worker in one frame, beside the sampling or the sequence, with its blocks' names.
-pub(super) fn check_room_for_images(sampling: &Sampling, tokens_max: usize) -> Result<(), Error> {
+pub(super) fn check_room_for_images(
+    sampling: &Sampling,
+    tokens_max: usize,
+    choices: u8,
+) -> Result<(), Error> {
     const REST_OF_AN_ORDER_BYTES: usize = 4096;
     let sequence = tokens_max * (size_of::<TokenId>() + size_of::<BlockHash>() / BLOCK_TOKENS);
     let beside =
         sequence + sampling.opaque.as_ref().map_or(0, |it| it.len()) + REST_OF_AN_ORDER_BYTES;
-    let room = FRAME_BYTES_MAX.saturating_sub(beside);
+    let room =
+        FRAME_BYTES_MAX.saturating_sub(beside).min(IMAGE_COPIES_BYTES_MAX / usize::from(choices));
     if sampling.image_bytes() > room {
         let why = format!(
             "This request's images may have {room} bytes in all, in base64. Send fewer or smaller ones."
@@ -139,6 +147,18 @@ pub(super) struct Grammar {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn images_have_the_room_that_the_sequence_and_other_choices_leave() {
+        let fits = |mib: usize, tokens, choices| {
+            let images = Some("a".repeat(mib << 20).into());
+            let attachments = Some(baton_protocol::Attachments { adapter: None, images }.into());
+            check_room_for_images(&Sampling { attachments, ..Sampling::default() }, tokens, choices)
+                .is_ok()
+        };
+        assert!(fits(6, 262_144, 5) && fits(2, 1 << 20, 1));
+        assert!(!fits(6, 262_144, 6) && !fits(3, 1 << 20, 1));
+    }
 
     #[test]
     fn what_is_rendered_is_refused_unless_it_fits_in_a_frame() {
