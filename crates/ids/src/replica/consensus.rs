@@ -202,8 +202,8 @@ impl Consensus {
         self.pacing.retain(is_current);
     }
 
-    /// `sync_time` is that of the disks which a commit needs.
-    pub fn tick(&mut self, ticks: u32, sync_time: Duration) {
+    /// `sync_time` is that of the disks which a commit needs. No other leader would be spared its `backlog`.
+    pub fn tick(&mut self, ticks: u32, sync_time: Duration, backlog: Duration) {
         if self.is_leader() && ticks >= self.ticks_to_sleep() {
             self.pacing.set_spares(self.spare_followers());
         }
@@ -211,13 +211,17 @@ impl Consensus {
         self.timeouts.set_sync_time(sync_time);
         let has_followers = self.is_leader() && self.replicas > 1;
         let log_ends = has_followers.then(|| (self.last().index, self.committed()));
-        if self.sluggishness.must_resign(TICK * ticks, log_ends, 3 * sync_time) {
+        if self.sluggishness.must_resign(TICK * ticks, log_ends, 3 * sync_time + backlog) {
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
         for _ in 0..ticks {
             let awaits_disk = self.leader().is_none() && self.ballot() != self.synced_ballot;
             if !awaits_disk && self.timeouts.counts_tick() {
                 self.node.tick();
+                let raft = &self.node.raft;
+                if self.is_leader() && raft.election_elapsed + 1 == raft.election_timeout() {
+                    self.timeouts.note_backlog(backlog);
+                }
             } else if self.is_leader() {
                 // Heartbeats keep their pace.
                 let elapsed = &mut self.node.raft.election_elapsed;
@@ -421,12 +425,12 @@ mod tests {
     fn votes_split_only_once_though_a_message_takes_as_long_as_the_stagger() {
         for (delay, head_start) in (1..=3).flat_map(|delay| (0..5).map(move |it| (delay, it))) {
             let mut group = [1, 2].map(|it| (it, start(it, 1)));
-            group[1].1.tick(head_start, Duration::ZERO);
+            group[1].1.tick(head_start, Duration::ZERO, Duration::ZERO);
             let mut network = VecDeque::from(vec![Vec::<(usize, Message)>::new(); delay]);
             for _ in 0..60 {
                 let (arrived, mut sent) = (network.pop_front().unwrap(), Vec::new());
                 for (ordinal, member) in &mut group {
-                    member.tick(1, Duration::ZERO);
+                    member.tick(1, Duration::ZERO, Duration::ZERO);
                     let its = arrived.iter().filter(|(to, _)| to == ordinal);
                     its.for_each(|(_, it)| member.step(it.clone(), Position::default()));
                     member.settle(true, |to, it| sent.push((to, it)));
@@ -456,7 +460,7 @@ mod tests {
     #[test]
     fn a_pre_vote_that_was_granted_for_an_earlier_term_starts_no_election() {
         let mut consensus = start(0, 3);
-        consensus.tick(10, Duration::ZERO);
+        consensus.tick(10, Duration::ZERO, Duration::ZERO);
         for term in [3, 4] {
             let (msg_type, from, to) = (MessageType::MsgRequestPreVoteResponse, 2, 1);
             let grant = Message { msg_type, from, to, term, ..Message::default() };

@@ -354,7 +354,7 @@ impl Replica {
             member.tick(time, &Surroundings { settings, history, peers, own_sync_time, copying });
             self.service.set_sync_time(member.sync_time());
             if self.stage != Stage::Asking {
-                member.consensus.tick(ticks, member.sync_time());
+                member.consensus.tick(ticks, member.sync_time(), self.service.backlog());
             }
             if member.consensus.is_leader() && (self.is_draining || member.is_lagging()) {
                 let willing = peers.of(history).filter(|(_, it)| it.can_lead);

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-/// A commit that takes longer, besides its wait for the disks, is slow. It is timed by ticks, and so a
+/// A commit that takes longer, besides its wait for the disks and for earlier entries, is slow. It is timed by ticks, and so a
 /// little short.
 const COMMIT_TIME_MAX: Duration = Duration::from_millis(60);
 
@@ -28,7 +28,7 @@ impl Sluggishness {
         &mut self,
         time: Duration,
         log_ends: Option<(u64, u64)>,
-        disk_wait: Duration,
+        excused: Duration,
     ) -> bool {
         self.stays_for = self.stays_for.saturating_sub(time);
         let Some((last, committed)) = log_ends else {
@@ -41,7 +41,7 @@ impl Sluggishness {
             return false;
         }
         // One long wait may be a pause, after which all is well.
-        let counted = waited.saturating_sub(disk_wait).min(TIMEOUT / 4);
+        let counted = waited.saturating_sub(excused).min(TIMEOUT / 4);
         self.slow_for =
             if counted > COMMIT_TIME_MAX { self.slow_for + counted } else { Duration::ZERO };
         self.timed = (last, Duration::ZERO);

@@ -71,6 +71,11 @@ impl Timeouts {
         (self.pause, self.has_yielded) = (self.disk_wait + stagger, false);
     }
 
+    /// A leader is about to count who has answered it. Some answers may wait behind that much work.
+    pub fn note_backlog(&mut self, time: Duration) {
+        self.pause = self.pause.max(time);
+    }
+
     /// Lets a tick pass, and says whether it counts.
     pub fn counts_tick(&mut self) -> bool {
         if let Some(left) = self.pause.checked_sub(TICK) {

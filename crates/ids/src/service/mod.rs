@@ -267,6 +267,11 @@ impl Service {
         Some(Entry { elapsed, settings, proposals })
     }
 
+    /// For how long a leader's entries may keep its followers from answering.
+    pub fn backlog(&self) -> Duration {
+        self.lead.as_ref().map_or(Duration::ZERO, |it| it.queue.backlog())
+    }
+
     pub fn has_proposals(&self) -> bool {
         self.lead.as_ref().is_some_and(|it| it.queue.is_ready())
     }

@@ -113,6 +113,11 @@ impl Queue {
             (2 * time.min(SYNC_TIME_MAX)).div_duration_f64(COMMAND_TIME) as usize;
     }
 
+    /// How long a follower takes over the entries that are not yet applied.
+    pub(super) fn backlog(&self) -> Duration {
+        COMMAND_TIME * self.unapplied_commands as u32
+    }
+
     /// Whether [`Self::take`] would give anything.
     pub(super) fn is_ready(&self) -> bool {
         !self.waiting.is_empty()

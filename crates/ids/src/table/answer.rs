@@ -40,7 +40,7 @@ pub(super) struct Answer {
     #[n(7)]
     pub(super) writer: Option<Run>,
     #[n(8)]
-    grew_at: Duration,
+    pub(super) grew_at: Duration,
     #[n(9)]
     pub(super) delivered: u32,
     /// More than one hold has had it, so no one gateway knows that nothing of it was delivered.
@@ -118,7 +118,7 @@ impl Answer {
         !self.log.is_empty() || self.finish.is_some()
     }
 
-    fn bytes_per_token(&self) -> usize {
+    pub(super) fn bytes_per_token(&self) -> usize {
         TOKEN_BYTES + usize::from(self.logprobs_per_token) * LOGPROB_BYTES
     }
 
@@ -128,7 +128,7 @@ impl Answer {
         self.log.split_at_checked(score_bytes as usize).unwrap_or_default()
     }
 
-    fn length(&self) -> u32 {
+    pub(super) fn length(&self) -> u32 {
         (self.parts().1.len() / self.bytes_per_token()) as u32
     }
 
@@ -247,10 +247,17 @@ impl Answer {
     }
 }
 
-pub(super) fn tokens_of(answer: Option<&Answer>) -> impl ExactSizeIterator<Item = TokenId> {
+/// Its log's tokens, and then those of its `tail`.
+pub(super) fn tokens_of(
+    answer: Option<&Answer>,
+    tail: Vec<u8>,
+) -> impl ExactSizeIterator<Item = TokenId> {
     let (log, size) =
         answer.map_or((&[][..], TOKEN_BYTES), |it| (it.parts().1, it.bytes_per_token()));
-    log.chunks_exact(size).map(|it| TokenId::unpack([it[0], it[1], it[2], it[3]]))
+    (0..log.len() + tail.len()).step_by(size).map(move |at| {
+        let it = at.checked_sub(log.len()).map_or_else(|| &log[at..], |at| &tail[at..]);
+        TokenId::unpack([it[0], it[1], it[2], it[3]])
+    })
 }
 
 /// How many tokens it has, its prompt's scores, and its tokens' log-probabilities. `None` if it lacks scores that it names.

@@ -15,8 +15,8 @@ use super::record::Record;
 use super::records::{Place, Records};
 use super::{Head, Planted, RuleMistake, Table};
 
-/// A record is touched once in a decode step, and is in no cache by then. So many are fetched together.
-const GROUP_APPENDS: usize = 32;
+/// A stream is touched once in a decode step, and is in no cache by then. So many are fetched together.
+const GROUP_APPENDS: usize = 128;
 
 /// A log that has used its room is given a quarter more, or at least this, so that few appends ask.
 const GROWTH_BYTES_MIN: u64 = 1024;
@@ -34,24 +34,37 @@ impl Table {
             for (index, append) in appends.by_ref().take(GROUP_APPENDS) {
                 // Its gateway takes all to have lost, which is always safe.
                 let Ok(append) = append else { return Outcome::Conflict };
-                held.prefetch(append.slot);
+                records
+                    .tails
+                    .get_mut(lease, append.slot)
+                    .into_iter()
+                    .for_each(|it| prefetch_line(it));
                 group.push((index, None, append));
-            }
-            for (_, place, append) in &mut group {
-                *place = held.get(append.slot).inspect(|&it| records.prefetch(it));
             }
             if group.is_empty() {
                 break;
             }
+            for (_, place, append) in &mut group {
+                if !records.tails.get_mut(lease, append.slot).is_some_and(|it| it.takes(append)) {
+                    *place = held.get(append.slot).inspect(|&it| records.prefetch(it));
+                }
+            }
             for answer in group.iter().filter_map(|it| records.at(it.1?).answer.as_ref()) {
                 prefetch_line(answer.log.as_ptr_range().end);
             }
-            for (index, place, append) in group.drain(..) {
+            for (index, _, append) in group.drain(..) {
                 let run = Run { lease, slot: append.slot, number: append.run };
-                let place = place.ok_or(Rejection::Lost);
-                let result =
-                    place.and_then(|it| append_at(head, records, *planted, it, run, append));
-                rejected.extend(result.err().map(|it| (index, it)));
+                match records.tails.get_mut(lease, run.slot).filter(|it| it.takes(&append)) {
+                    Some(tail) => tail.push(head.now, &append),
+                    None => {
+                        let result = held.get(run.slot).ok_or(Rejection::Lost).and_then(|place| {
+                            append_at(head, records, *planted, place, run, append)?;
+                            records.begin_tail(place);
+                            Ok(())
+                        });
+                        rejected.extend(result.err().map(|it| (index, it)));
+                    }
+                }
             }
         }
         Outcome::Appended(rejected)

@@ -1,5 +1,6 @@
 //! A snapshot of a table, in chunks. They are a stored format, which every later release must read.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
@@ -11,6 +12,7 @@ use minicbor::{Decode, Encode};
 use super::lease::Lease;
 use super::record::Record;
 use super::room::RECORD_BYTES;
+use super::tails::Tails;
 use super::tombstones::{Name, Tombstone};
 use super::{Head, Table};
 
@@ -68,13 +70,15 @@ pub(super) struct View {
     head: Head,
     leases: BTreeMap<LeaseId, Lease>,
     unbilled: VecDeque<Unbilled>,
+    tails: Tails,
 }
 
 impl Table {
     /// Keeps the table as it now is for that reader, which is any number, until its view ends.
     pub fn begin_view(&mut self, reader: usize) {
         let (leases, unbilled) = (self.leases.clone(), self.unbilled.clone());
-        self.views.insert(reader, View { head: self.head, leases, unbilled });
+        let tails = self.records.tails.clone();
+        self.views.insert(reader, View { head: self.head, leases, unbilled, tails });
         self.records.tombstones.views.begin(reader);
         self.records.views.begin(reader);
         self.records.views_begun = self.records.views_begun.wrapping_add(1);
@@ -131,13 +135,30 @@ impl Table {
                 let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
                 (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
             }
-            Next::RecordsAfter(last) => records_of(records.viewed(reader, after(last)), bytes_max),
+            Next::RecordsAfter(last) => records_of(self.viewed(reader, after(last)), bytes_max),
             Next::LogFrom(key, start) => {
-                let log = records.viewed(reader, Bound::Included(key)).next().map(|(_, log)| log);
-                let (bytes, next) = piece_of_log(key, log.unwrap_or_default(), start, bytes_max);
+                let log = self.viewed(reader, Bound::Included(key)).next().map(|(_, log)| log);
+                let (bytes, next) = piece_of_log(key, &log.unwrap_or_default(), start, bytes_max);
                 (Part::Log(key, bytes), Some(next))
             }
         }
+    }
+
+    /// The records of the reader's view, each with its whole log apart.
+    fn viewed(
+        &self,
+        reader: usize,
+        start: Bound<RequestKey>,
+    ) -> impl Iterator<Item = (Record, Cow<'_, [u8]>)> {
+        let tails = &self.views[&reader].tails;
+        self.records.viewed(reader, start).map(|(mut record, log)| {
+            let tail = record.answer.as_ref().map(|it| tails.of(it)).unwrap_or_default();
+            record.answer.iter_mut().for_each(|it| tail.amend(it));
+            match tail.tokens() {
+                [] => (record, log.into()),
+                tokens => (record, [log, tokens].concat().into()),
+            }
+        })
     }
 
     /// Adds a chunk to a [new](Table::new) table, which must get each chunk once, and in order.
@@ -184,12 +205,12 @@ fn unbilled_from(view: &View, first: usize, bytes_max: usize) -> (Part, Option<N
 }
 
 fn records_of<'a>(
-    records: impl Iterator<Item = (Record, &'a [u8])>,
+    records: impl Iterator<Item = (Record, Cow<'a, [u8]>)>,
     mut left: usize,
 ) -> (Part, Option<Next>) {
     let mut taken = Vec::new();
     for (record, log) in records {
-        let (log, next) = piece_of_log(record.key, log, 0, left);
+        let (log, next) = piece_of_log(record.key, &log, 0, left);
         left = left.saturating_sub(RECORD_BYTES as usize + log.len());
         taken.push((record, log));
         if left == 0 {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{Batch, Lessee, Outcome, Slot, Unbilled};
-use baton_runtime::prefetch_line;
 use minicbor::{Decode, Encode};
 
 use super::records::Place;
@@ -61,10 +60,6 @@ impl Held {
 
     pub(super) fn get(&self, Slot(slot): Slot) -> Option<Place> {
         *self.places.get(slot as usize)?
-    }
-
-    pub(super) fn prefetch(&self, Slot(slot): Slot) {
-        self.places.get(slot as usize).into_iter().for_each(|it| prefetch_line(it));
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (Slot, Place)> {

@@ -73,10 +73,11 @@ impl Table {
         let (outcomes, held) = (mem::take(&mut lease.outcomes), Vec::from_iter(lease.held.iter()));
         self.unbilled.extend(outcomes.into_unbilled());
         for (slot, place) in held {
-            self.unbilled.extend(self.records.at(place).unbilled_by(id, slot));
+            self.unbilled.extend(self.records.at_mut(place).unbilled_by(id, slot));
             self.close(id, slot, true);
         }
         self.lease(id).held = Default::default();
+        self.records.tails.forget(id);
         self.assume_answered(id);
         notices.push(Notice::Gateway(id, Reply::LeaseEnded(self.id)));
     }

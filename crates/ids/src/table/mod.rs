@@ -5,6 +5,7 @@
 //! | [`leases`] | how a gateway's lease begins, is renewed and ends |
 //! | [`holds`] | opening and closing an ID |
 //! | [`appends`] | which append wins |
+//! | [`tails`] | a running answer's last few tokens |
 //! | [`cancels`] | when a cancel is confirmed |
 //! | [`records`] | finding a [`record`], and forgetting it |
 //! | [`room`] | who may use how much memory |
@@ -27,6 +28,7 @@ mod record;
 mod records;
 mod room;
 mod sabotage;
+mod tails;
 mod tombstones;
 mod views;
 
@@ -42,7 +44,7 @@ use baton_protocol::{BodyDigest, RequestKey, TokenId};
 use minicbor::{Decode, Encode};
 
 pub(crate) use self::ages::age;
-use self::answer::Answer;
+use self::answer::{Answer, TOKEN_BYTES};
 use self::copy::View;
 pub use self::copy::{Chunk, Cursor};
 pub use self::entry::{Entry, Settings, UnknownRules};
@@ -240,12 +242,13 @@ impl Table {
 
     /// None unless the ID has a body, and is not cancelled.
     pub fn summary(&self, key: RequestKey) -> Option<Summary> {
-        Some(self.answer(key)?.summary(self.head.now))
+        self.answer(key).map(|it| self.records.tails.of(it).summary(it, self.head.now))
     }
 
     /// The ID's committed tokens.
     pub fn tokens(&self, key: RequestKey) -> impl ExactSizeIterator<Item = TokenId> {
-        answer::tokens_of(self.answer(key))
+        let tail = self.answer(key).map(|it| self.records.tails.of(it).tokens().to_vec());
+        answer::tokens_of(self.answer(key), tail.unwrap_or_default())
     }
 
     pub fn is_cancelled(&self, key: RequestKey) -> bool {
@@ -255,8 +258,11 @@ impl Table {
     /// Gives at least one token if there is one, and otherwise no more than `bytes_max`.
     pub(crate) fn read(&self, Read { key, answer, from }: Read, bytes_max: usize) -> Option<Piece> {
         let answer = self.answer(key).filter(|it| it.number == answer)?;
-        let (tokens, logprobs) = answer.read(from, bytes_max);
-        Some(Piece { key, summary: answer.summary(self.head.now), from, tokens, logprobs })
+        let ((mut tokens, logprobs), tail) =
+            (answer.read(from, bytes_max), self.records.tails.of(answer));
+        tokens.extend(tail.tokens_from(from as usize + tokens.len() / TOKEN_BYTES));
+        tokens.truncate((bytes_max / TOKEN_BYTES).max(1) * TOKEN_BYTES);
+        Some(Piece { key, summary: tail.summary(answer, self.head.now), from, tokens, logprobs })
     }
 
     /// The body of the ID's answer, if that has begun.

@@ -20,6 +20,7 @@ use super::Settings;
 use super::answer::Mark;
 use super::record::Record;
 use super::room::{Charge, RECORD_BYTES, Room};
+use super::tails::Tails;
 use super::tombstones::Tombstones;
 use super::views::Views;
 use crate::MEMORY;
@@ -97,6 +98,7 @@ pub(super) struct Records {
     places: BTreeMap<RequestKey, Place>,
     /// For each kind, the records that nothing holds, by the ends of their minutes.
     idle: [BTreeSet<(Duration, RequestKey)>; Kind::ALL.len()],
+    pub(super) tails: Tails,
     pub(super) tombstones: Tombstones,
     pub(super) room: Room,
     pub(super) views: Views<RequestKey, Earlier>,
@@ -117,6 +119,7 @@ impl Records {
         self.find(key).map(|it| self.at(it))
     }
 
+    /// Its answer may lack a [tail](super::tails), which any access that is mutable gives it.
     pub(super) fn at(&self, place: Place) -> &Record {
         let (page, index) = place.page_and_index();
         self.pages[page][index].as_ref().expect("a place goes with its record")
@@ -134,7 +137,16 @@ impl Records {
         if mem::replace(&mut record.views_begun, self.views_begun) != self.views_begun {
             self.views.keep(record.key, || Some(Earlier::Marked(record.mark())), |_| ());
         }
+        record.answer.iter_mut().for_each(|it| self.tails.end(it));
         record
+    }
+
+    pub(super) fn begin_tail(&mut self, place: Place) {
+        let (page, index) = place.page_and_index();
+        self.pages[page][index]
+            .iter()
+            .flat_map(|it| &it.answer)
+            .for_each(|it| self.tails.begin(it));
     }
 
     /// For any change.
@@ -151,6 +163,7 @@ impl Records {
                 }
             },
         );
+        record.answer.iter_mut().for_each(|it| self.tails.end(it));
         record
     }
 
@@ -164,7 +177,7 @@ impl Records {
         self.places.range(keys).map(|(_, &place)| place)
     }
 
-    /// Those of the reader's view, each with its log apart.
+    /// Those of the reader's view, each with its log apart, and with no tail.
     pub(super) fn viewed(
         &self,
         reader: usize,

@@ -10,7 +10,7 @@ use baton_protocol::table::{
 };
 use baton_protocol::{CallerId, Finish, NodeId, RequestKey};
 
-use crate::log::{Log, TABLE, appends, beginning, opening, slot};
+use crate::log::{Log, TABLE, Write, appends, beginning, first, opening, slot};
 use crate::model::Draws;
 use crate::{BODY, OTHER_TENANT, TENANT, lease, lessee, seconds};
 
@@ -135,6 +135,48 @@ fn apply_any(draws: &mut Draws, log: &mut Log, usual: Settings) {
     log.pass(seconds(draws.elapsed()));
 }
 
+/// The next few tokens of an ID's usual writer, as a rule.
+fn next_tokens(draws: &mut Draws, log: &Log) -> Command {
+    let id = draws.id();
+    let position = log.tokens(id).len() as u32;
+    let tokens = Vec::from_iter((position..).take(draws.one_of(&[1, 1, 1, 2, 7])));
+    let (is_first, delivered) = (draws.below(4) == 0, draws.below(position as usize + 2) as u32);
+    match draws.below(10) {
+        0 => Command::Open(Open { tokens_max: draws.one_of(&[5, 256]), ..opening(id, BODY) }),
+        _ => Write { is_first, delivered, ..first(id, position, &tokens) }.into(),
+    }
+}
+
+#[test]
+fn a_table_whose_answers_have_tails_says_what_a_copy_does_which_has_none() {
+    for seed in 0..1000 {
+        let (mut draws, mut log) = (Draws(seed << 32), Log::lasting());
+        log.settings.room_bytes = draws.one_of(&[4 << 10, 1 << 20]);
+        let mut twin = log.clone();
+        for _ in 0..200 {
+            let commands = [draws.command(1, &log), draws.odd_command(&log)];
+            let (gateway, command) = match draws.below(8) {
+                0 => (draws.one_of(&[1, 2]), draws.one_of(&commands)),
+                _ => (1, next_tokens(&mut draws, &log)),
+            };
+            let (key, from, elapsed) = (draws.id().key, draws.below(40) as u32, draws.below(3));
+            let says = |log: &mut Log, is_copied: bool| {
+                let outcome = log.run(gateway, command.clone());
+                log.pass(Duration::from_millis(elapsed as u64));
+                if is_copied {
+                    *log = log.copy();
+                }
+                let read = log.table.summary(key).map(|it| Read { key, answer: it.answer, from });
+                let call = Call::Read(TABLE, Vec::from_iter(read));
+                log.service.handle_call(CallerId(1), call, Some(&log.table));
+                let pieces = log.service.poll_outputs().last();
+                (outcome, pieces, Vec::from_iter(log.table.tokens(key)), log.chunks())
+            };
+            assert_eq!(says(&mut log, false), says(&mut twin, true), "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn a_view_gives_the_table_as_it_was_whatever_is_applied_between_its_pieces() {
     for seed in 0..3000 {
@@ -144,6 +186,8 @@ fn a_view_gives_the_table_as_it_was_whatever_is_applied_between_its_pieces() {
         let mut readers: [Option<(VecDeque<Vec<u8>>, Cursor)>; 2] = [None, None];
         for _ in 0..200 {
             apply_any(&mut draws, &mut log, settings);
+            let command = next_tokens(&mut draws, &log);
+            log.run(1, command);
             let reader = draws.below(4);
             let Some(reading) = readers.get_mut(reader) else { continue };
             let (expected, cursor) = reading.get_or_insert_with(|| {

@@ -156,6 +156,24 @@ fn a_leader_that_is_far_behind_its_own_log_hands_over() {
 }
 
 #[test]
+fn a_leader_waits_for_followers_that_its_own_entries_keep_busy() {
+    let mut world = World::idle(Conditions::of(3), 0);
+    world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(30));
+    world.run(1_000);
+    let [leader, followers @ ..] = world.leader_first::<3>();
+    let standing = world.replica(leader).standing();
+    for lease in (10..30).map(LeaseId::new) {
+        let commands = vec![Command::Close { slot: Slot(0), was_admitted: false }; 1000];
+        let batch = Batch { lease, acknowledged: 0, first: 0, commands, sent_at: None };
+        world
+            .replica_mut(leader)
+            .handle_call(GATEWAY.0, Call::Propose(TABLE, Proposal::Batch(batch)));
+    }
+    followers.into_iter().for_each(|it| world.machines[it].runs_at = world.now + 100);
+    assert!(!world.run_while_not(1_000, |it| it.replica(leader).standing() != standing));
+}
+
+#[test]
 fn slow_syncs_do_not_cap_the_rate_of_commands() {
     let mut world = World::idle(Conditions::of(3), 0);
     world.machines.iter_mut().for_each(|it| it.disk.sync_time = ms(30));
@@ -169,16 +187,18 @@ fn slow_syncs_do_not_cap_the_rate_of_commands() {
     };
     leases()
         .for_each(|lease| propose(&mut world, Proposal::Acquire { lease, lessee: lessee.clone() }));
+    let mut last = None;
     for first in (0..2_000).step_by(10) {
         let close = Command::Close { slot: Slot(0), was_admitted: false };
         for lease in leases() {
             let commands = vec![close.clone(); 10];
             let batch = Batch { lease, acknowledged: first, first, commands, sent_at: None };
-            propose(&mut world, Proposal::Batch(batch));
+            propose(&mut world, Proposal::Batch(last.insert(batch).clone()));
         }
         world.run(10);
     }
-    world.execute(120, answer(0, &[1; 4]));
+    let last = last.unwrap();
+    world.run_until(120, |it| it.replica(leader).table().unwrap().outcomes_of(&last).is_some());
 }
 
 #[test]
