@@ -42,5 +42,8 @@ fn allowing_for_drift(time: Duration) -> Duration {
 /// How many commands a gateway may have sent whose outcomes it has not acknowledged.
 const WINDOW: usize = 8192;
 
+/// Marks the number of a lookup that a slow open has made, which asks only whether its ID is cancelled.
+const OF_A_SLOW_OPEN: u64 = 1 << 63;
+
 /// A replica answers at most so many reads in one call.
 const READS_PER_CALL_MAX: usize = 1024;

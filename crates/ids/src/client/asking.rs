@@ -8,10 +8,7 @@ use super::output::{Error, Event};
 use super::shard::{Purpose, ShardClient};
 use super::turns::Lane;
 use super::waits::{LOOK_UP_INTERVAL, Question, REQUEST_WAIT_MAX, Wait, WaitId};
-use crate::MEMORY;
-
-/// Marks the number of a lookup that a slow open has made. The rest is that of its wait.
-const OF_A_SLOW_OPEN: u64 = 1 << 63;
+use crate::{MEMORY, OF_A_SLOW_OPEN};
 
 impl ShardClient {
     /// Asks at once if there is room, and otherwise in the tenant's turn.

@@ -17,7 +17,7 @@ use baton_protocol::table::{
 
 use self::queue::{Queue, end_of, skip_to};
 use crate::table::{Entry, Notice, Planted, Settings, Table, UnknownRules};
-use crate::{Forecasts, READS_PER_CALL_MAX};
+use crate::{Forecasts, OF_A_SLOW_OPEN, READS_PER_CALL_MAX};
 
 /// After this long with no entry, a leader that is awake writes one, so that table time passes.
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(50);
@@ -165,7 +165,9 @@ impl Service {
             Call::LookUp(keys) => {
                 let is_cancelled = |key| table.is_some_and(|it| it.is_cancelled(key));
                 let cancelled = keys.iter().map(|&(it, key)| (it, is_cancelled(key))).collect();
-                let lone = keys.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() == 1);
+                let lone = keys
+                    .chunk_by(|a, b| a.0 == b.0)
+                    .filter(|it| it.len() == 1 && it[0].0 < OF_A_SLOW_OPEN);
                 let begun = lone.filter_map(|it| Some((it[0].0, table?.begun(it[0].1)?))).collect();
                 let as_of = table.map(Table::time);
                 self.reply(caller, Reply::LookedUp { cancelled, as_of, begun });

@@ -252,7 +252,7 @@ impl Table {
     }
 
     pub fn is_cancelled(&self, key: RequestKey) -> bool {
-        self.records.get(key).is_some_and(|it| it.is_cancelled)
+        self.records.cancelled.contains(&key)
     }
 
     /// Gives at least one token if there is one, and otherwise no more than `bytes_max`.

@@ -98,6 +98,8 @@ pub(super) struct Records {
     places: BTreeMap<RequestKey, Place>,
     /// For each kind, the records that nothing holds, by the ends of their minutes.
     idle: [BTreeSet<(Duration, RequestKey)>; Kind::ALL.len()],
+    /// Few enough to stay in a cache. While the table is behind, each waiting open is looked up again and again.
+    pub(super) cancelled: BTreeSet<RequestKey>,
     pub(super) tails: Tails,
     pub(super) tombstones: Tombstones,
     pub(super) room: Room,
@@ -232,6 +234,11 @@ impl Records {
     fn reindex(&mut self, place: Place, before: Footprint, after: Footprint) {
         let &Record { key, tenant, .. } = self.at(place);
         self.room.replace(tenant.into(), before.charge, after.charge);
+        match (before.charge.cancels, after.charge.cancels) {
+            (0, 1) => _ = self.cancelled.insert(key),
+            (1, 0) => _ = self.cancelled.remove(&key),
+            _ => {}
+        }
         if let Some((kind, until)) = before.idle {
             self.idle[kind as usize].remove(&(until, key));
         }
