@@ -85,6 +85,7 @@ impl<M: Memory> Node<M> {
     pub fn allocate_tables(&mut self) {
         self.sidecar.cache.allocate_tables();
         self.sidecar.host.allocate_tables();
+        self.worker.allocate_tables(self.pool().size(), self.host().size());
     }
 
     /// From a gateway, or from another node's sidecar.
