@@ -217,6 +217,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The last check of round 5](the-last-check-of-round-5.md)
 - [A burst may wait](a-burst-may-wait.md)
 - [Elastic roles with vLLM](elastic-roles-with-vllm.md)
+- [Streams on any engine](streams-on-any-engine.md)
 - [Data-parallel ranks, MLA and drafters](ranks-and-drafters.md)
 
 ## Bugs
