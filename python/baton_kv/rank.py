@@ -1,5 +1,6 @@
 """What one worker asks of its sidecar, around each forward pass. `copies.py` does the rest."""
 
+import itertools
 from dataclasses import dataclass
 from threading import Thread
 from typing import NamedTuple
@@ -13,10 +14,12 @@ from .sidecar import Supervisor, log
 # Under way at once. Without Baton's gateway, a client could ask for them.
 SAMPLES_MAX = 64
 
-# Pages that are still being computed are fetched in pieces, each under a ticket of its own. So all
-# but the last have been checked and loaded when prefill ends.
+# A prompt is fetched in pieces, each under a ticket of its own. So one is checked and loaded while the
+# next is sent, and only the last is left when prefill ends.
 PIECE_BYTES_MIN = 64 << 20
 PIECES_MAX = 16
+# A source tells one prompt's pieces by their promise. From this one on, it waits for none.
+MADE_UP_PROMISE = 1 << 63
 
 
 @dataclass
@@ -65,6 +68,7 @@ class Rank:
         self.saving = Saving(copier)
         self._loads: dict[str, list[Loading]] = {}
         self._failed: set[str] = set()
+        self._promises = itertools.count(MADE_UP_PROMISE)
         self._searches: dict[int, Fetch] = {}
         self._unreported_searches: set[int] = set()
         # By their sources.
@@ -78,14 +82,15 @@ class Rank:
         self.saving.begin(self.supervisor.sidecar, blocks, changing, is_optional)
 
     def begin(self, load: Load) -> None:
-        sidecar, size = self.supervisor.sidecar, len(load.names)
+        sidecar, pages, promise = self.supervisor.sidecar, len(load.names), load.promise
         source = load.sources[self.number] if load.sources else ""
         ask = sidecar.complete if load.reuses else sidecar.fetch
-        if load.promise is not None:
-            size = max(-(-size // PIECES_MAX), -(-PIECE_BYTES_MIN // self._copier.page_bytes))
-        for first in range(0, len(load.names), size):
+        size = max(-(-pages // PIECES_MAX), -(-PIECE_BYTES_MIN // self._copier.page_bytes))
+        if promise is None and size < pages:
+            promise = next(self._promises)
+        for first in range(0, pages, size):
             piece = slice(first, first + size)
-            fetch = Fetch(sidecar, *ask(load.names[piece], source, load.promise))
+            fetch = Fetch(sidecar, *ask(load.names[piece], source, promise))
             self._load(load.request, fetch, [*enumerate(load.blocks[piece])])
 
     def search(self, search: Search) -> None:

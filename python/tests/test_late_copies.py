@@ -79,7 +79,7 @@ def wrong_answers(pair: list[Engine], victim: Engine | None = None) -> int:
         for i in [i for i, it in halves.items() if it.is_finished()]:
             handle = prefill.handles.get(halves.pop(i).request_id)
             if handle and i not in answers:
-                answers[i] = decode.add(prompts[i], 40, **handle)
+                answers[i] = decode.add(prompts[i], 40, **handle | {"baton_promise": None})
             if random.random() < 0.2:
                 engine = random.choice(pair)
                 ids = [*engine.scheduler.requests][:6]
@@ -127,7 +127,7 @@ def test_steps_go_on_and_reuse_blocks_that_wait_to_be_saved(shape: str, is_prote
 
 def test_an_aborted_load_keeps_its_blocks_and_pages_until_its_copy_has_ended() -> None:
     with late_pair("full") as (prefill, decode):
-        handle = prefill.prefill(prompt := text(5 * BLOCK + 1))
+        handle = prefill.prefill(prompt := text(3 * BLOCK + 1))
         expect_no_leak(prefill)
         with held():
             request = decode.add(prompt, **handle)
@@ -136,7 +136,7 @@ def test_an_aborted_load_keeps_its_blocks_and_pages_until_its_copy_has_ended() -
             wait_until(lambda: any(it.running() for it in load._copies or ()), "a copy began", 60)
             decode.scheduler.finish_requests(request.request_id, ABORTED)
             assert decode.plainly(prompt, 20) == prefill.plainly(prompt, 20)
-            assert (blocks_in_use(decode), pages_in_use(decode)) == (5, 5)
+            assert (blocks_in_use(decode), pages_in_use(decode)) == (3, 3)
         expect_no_leak(decode)
 
 

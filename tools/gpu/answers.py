@@ -69,7 +69,9 @@ async def check(tokenizer: Path) -> bool:
         for server in pair:
             async with aiohttp.request("GET", f"{server.url}/metrics") as response:
                 lines = re.findall(
-                    r"^baton_(?:pages{|fetches|prompts_recomputed_total).*", await response.text(), re.MULTILINE
+                    r"^baton_(?:pages{|fetches|prompts_recomputed_total).*",
+                    await response.text(),
+                    re.MULTILINE,
                 )
             counts = [re.sub(r'(engine|rank|model_name)="\w+",?', "", it) for it in lines]
             say(f"{server.name}: {', '.join(it for it in counts if not it.endswith(' 0.0'))}")

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -67,7 +68,7 @@ class Server:
         self.name, self.log, self.state = name, FOLDER / f"{name}.log", FOLDER / name / "fleet.json"
         self.url = "" if kind == "up" else f"http://{host}:{(port := free_port(host))}"
         if kind == "up":
-            self.state.unlink(missing_ok=True)
+            shutil.rmtree(self.state.parent, ignore_errors=True)
             line = f"""baton up --engine vllm --model {model} --served-model-name model --port 0
                 --prefill 1 --decode 1 --roles fixed --ttft-objective 5m --itl-objective 30s
                 --state-dir {self.state.parent} --"""
@@ -139,6 +140,7 @@ def body(tokens: list[int], count: int, **more: object) -> Json:
 @asynccontextmanager
 async def post(server: Server, request: Json) -> AsyncIterator[aiohttp.ClientResponse]:
     """Tries again while Baton's gateway is busy."""
+    began = now()
     while True:
         async with aiohttp.request(
             "POST", f"{server.url}/v1/completions", json=request
@@ -146,7 +148,7 @@ async def post(server: Server, request: Json) -> AsyncIterator[aiohttp.ClientRes
             if response.ok:
                 yield response
                 return
-            if response.status != 429:
+            if response.status != 429 or now() > began + 20:
                 raise RuntimeError(f"{server.name}: {response.status} {await response.text()}")
         await asyncio.sleep(0.1)
 

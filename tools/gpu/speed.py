@@ -1,6 +1,7 @@
 """Times Baton and NIXL over TCP by turns, three times each. All figures are in milliseconds."""
 
 import asyncio
+import math
 import os
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -9,6 +10,7 @@ from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median
 
+import aiohttp
 import psutil
 from rig import (
     FOLDER,
@@ -25,7 +27,7 @@ from rig import (
     write_model,
 )
 
-TOKEN_BYTES, STREAMS, RUNS = 128 << 10, 8, 3
+TOKEN_BYTES, STREAMS, STREAM_TOKENS, RUNS = 128 << 10, 4, 2400, 3
 Fleets = dict[str, list[Server]]
 
 
@@ -40,7 +42,9 @@ async def beside_streams(length: int, stages: list[Server]) -> dict[str, float]:
     """Where it can, it prefills before the streams start, since that would take their device."""
     request, others = await for_decode(stages, body(prompt(length), 2)), []
     others += (Answer() for _ in range(STREAMS))
-    streams = [asyncio.create_task(ask(stages, body(prompt(64), 2000), it)) for it in others]
+    streams = [
+        asyncio.create_task(ask(stages, body(prompt(64), STREAM_TOKENS), it)) for it in others
+    ]
     while min(len(it.times) for it in others) < 10 and not any(it.done() for it in streams):
         await asyncio.sleep(0.01)
     gaps = {}
@@ -48,31 +52,42 @@ async def beside_streams(length: int, stages: list[Server]) -> dict[str, float]:
         began = now()
         await ask(stages[-1:], request)
         await asyncio.sleep(0.1)
-        gaps[name] = max(b - a for it in others for a, b in pairwise(it.times) if b > began)
+        since = [b - a for it in others for a, b in pairwise(it.times) if b > began]
+        gaps[name] = max(since, default=math.nan)
         request.pop("kv_transfer_params", None)
     for stream in streams:
-        stream.cancel()
+        if not stream.cancel():
+            say(f"A stream ended too soon, with {len(stream.result().times)} tokens")
     return gaps
 
 
 async def itl(count: int, stages: list[Server]) -> dict[str, float]:
     """Their blocks fill in different steps. It is timed from when all have begun until one ends."""
-    requests = [body(prompt(64 + it), 250 if IS_GPU else 40) for it in range(count)]
+    requests = [body(prompt(64 + it), 250) for it in range(count)]
     answers = await asyncio.gather(*(ask(stages, it) for it in requests))
     start, end = max(it.times[0] for it in answers), min(it.times[-1] for it in answers)
     gaps = [b - a for it in answers for a, b in pairwise(it.times) if start <= a and b <= end]
-    return {"ITL": mean(gaps or [float("nan")])}
+    return {"ITL": mean(gaps or [math.nan])}
 
 
 async def by_turns(
     title: str, fleets: Fleets, run: Callable[[list[Server]], Awaitable[dict[str, float]]]
-) -> None:
-    runs = [{name: await run(stages) for name, stages in fleets.items()} for _ in range(RUNS)]
-    for name in fleets:
-        for key in runs[0][name]:
-            ours, nixl = ([1000 * it[of][key] for it in runs] for of in (name, "NIXL"))
-            figures = "; ".join(f"{it:.1f}" for it in ours)
-            say(f"{title}, {name}, {key}: {figures} ({median(ours) / median(nixl):.2f} of NIXL's)")
+) -> bool:
+    runs: dict[str, list[dict[str, float]]] = {name: [] for name in fleets}
+    for name in [*fleets] * RUNS:
+        try:
+            runs[name].append(await run(fleets[name]))
+        except (RuntimeError, aiohttp.ClientError) as error:
+            say(f"{title}, {name} FAILED: {error}")
+    for name, its in runs.items():
+        for key in its[0] if its else ():
+            ours, nixl = ([1000 * it[key] for it in runs[of]] for of in (name, "NIXL"))
+            figures, ratio = (
+                "; ".join(f"{it:.1f}" for it in ours),
+                median(ours) / median(nixl or [math.nan]),
+            )
+            say(f"{title}, {name}, {key}: {figures} ({ratio:.2f} of NIXL's)")
+    return all(len(it) == RUNS for it in runs.values())
 
 
 def give_each_stage_half_of_the_cores(server: Server) -> None:
@@ -88,8 +103,8 @@ def give_each_stage_half_of_the_cores(server: Server) -> None:
 
 async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object]) -> bool:
     model = await write_model("8b" if IS_GPU else "wide", tokenizer)
-    context = max(lengths) + 2048
-    room = max(context + 2048, 60 * 420 * IS_GPU) * TOKEN_BYTES
+    context = max(*lengths, STREAM_TOKENS) + 128
+    room = (context + (STREAMS + 1) * STREAM_TOKENS) * TOKEN_BYTES
     flags = f"--max-model-len {context} --kv-cache-memory-bytes {room}"
     fleets = {"Baton's gateway": [Server("speed-up", "up", model, flags)]}
     for name, kind in {"Baton's connector": "Baton", "NIXL": "Nixl"}.items():
@@ -99,12 +114,15 @@ async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object])
         await quiet
         for server in [] if IS_GPU else servers:
             give_each_stage_half_of_the_cores(server)
+        verdicts = []
         for length in lengths:
             # NIXL's first transfer has a handshake, and a CPU's first pages are untouched memory.
             if length == lengths[0] or not IS_GPU:
-                await asyncio.gather(*(after_prefill(length, it) for it in fleets.values()))
-            await by_turns(f"{length} tokens", fleets, partial(after_prefill, length))
+                firsts = (after_prefill(length, it) for it in fleets.values())
+                await asyncio.gather(*firsts, return_exceptions=True)
+            title = f"{length} tokens"
+            verdicts.append(await by_turns(title, fleets, partial(after_prefill, length)))
+            verdicts.append(await by_turns(title, fleets, partial(beside_streams, length)))
             if length == lengths[0] and IS_GPU:
-                await by_turns("60 streams", fleets, partial(itl, 60))
-            await by_turns(f"{length} tokens", fleets, partial(beside_streams, length))
-    return True
+                verdicts.append(await by_turns("60 streams", fleets, partial(itl, 60)))
+    return all(verdicts)

@@ -1,7 +1,8 @@
 //! What the engine has said that it will stage, so that an ask can come before its pages do.
 //!
 //! A promise is only a number. The connector makes them in rising order, so one that is above all
-//! that have been heard of is still on its way here.
+//! that have been heard of is still on its way here. A decode that has none makes one up, to mark
+//! the pieces of a prompt that has been staged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,9 @@ use baton_protocol::Promise;
 
 /// Beyond this many, the oldest that have ended are forgotten, and with them their deadlines.
 const PROMISES_MAX: usize = 4096;
+
+/// From here on they are made up, and nothing is waited for.
+const MADE_UP: Promise = Promise(1 << 63);
 
 #[derive(Default)]
 pub(crate) struct Promises {
@@ -35,11 +39,12 @@ impl Promises {
     /// Whether the engine may yet stage pages for it.
     pub(crate) fn is_pending(&self, promise: Promise) -> bool {
         let next = self.terms.range(promise..).next();
-        next.is_none_or(|(&number, terms)| number == promise && !terms.has_ended)
+        promise < MADE_UP
+            && next.is_none_or(|(&number, terms)| number == promise && !terms.has_ended)
     }
 
     pub(crate) fn due_at(&self, promise: Promise) -> Option<Duration> {
-        self.terms.get(&promise)?.due_at
+        if promise < MADE_UP { self.terms.get(&promise)?.due_at } else { Some(Duration::ZERO) }
     }
 
     fn change(&mut self, promise: Promise, change: impl FnOnce(&mut Terms)) {

@@ -224,7 +224,9 @@ fn an_ask_with_no_promise_that_lasts_is_refused_at_once_and_sent_nothing() {
     for number in [PROMISE.0, 1] {
         pair.order(Order::Promise { promise: Promise(number), due_in_ms: None });
     }
-    for (id, promise) in (0..).zip([None, Some(PROMISE), Some(Promise(1)), Some(Promise(2))]) {
+    for (id, promise) in
+        (0..).zip([None, Some(PROMISE), Some(Promise(1)), Some(Promise(2)), Some(Promise(1 << 63))])
+    {
         pair.fetch(id, &[1, 2], promise);
         assert!(pair.is_gone() && pair.sender.is_empty(), "{promise:?}");
     }
