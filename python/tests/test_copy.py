@@ -52,7 +52,7 @@ def save(copier: Copier, source: Source, pool: torch.Tensor, pages: list[int | N
 def late() -> Iterator[Callable[[Callable[[], object]], None]]:
     """Queues work on the model's stream, which is then far behind."""
     if DEVICE == "cuda":
-        yield lambda work: (torch.cuda._sleep(200_000_000), work())
+        yield lambda work: (torch.cuda._sleep(1_000_000_000), work())
     else:
         with late_streams.late_streams(), late_streams.on(stream := late_streams.Stream()):
             yield stream.queue.append

@@ -23,10 +23,9 @@ STEPS = ["copies", "answers", "speed"]
 
 
 async def copies() -> bool:
-    os.environ["BATON_TEST_DEVICE"] = "cuda" if IS_GPU else "cpu"
     tests = HERE.parents[1] / "python/tests/test_copy.py"
     flags = "-m pytest -q --noconftest -p no:cacheprovider --tb=short --disable-warnings"
-    return all(await asyncio.gather(python(*flags.split(), tests), python(HERE / "rates.py")))
+    return await python(*flags.split(), tests)
 
 
 async def passes(step: Awaitable[bool]) -> bool:
@@ -46,11 +45,16 @@ async def main() -> int:
     if unknown := {*options.steps} - {*STEPS}:
         parser.error(f"{unknown.pop()}: the steps are {', '.join(STEPS)}")
     os.environ.setdefault("BATON_SECRET", secrets.token_hex(32))
+    os.environ["BATON_TEST_DEVICE"] = "cuda" if IS_GPU else "cpu"
     FOLDER.mkdir(parents=True, exist_ok=True)
     say(f"Models and logs are in {FOLDER}")
 
-    # vLLMs start side by side, but nothing else runs while one of them is timed.
-    checks = [asyncio.create_task(passes(copies()))] if "copies" in options.steps else []
+    # vLLMs start side by side, but nothing else runs while anything is timed.
+    checks = []
+    if "copies" in options.steps:
+        checks.append(asyncio.create_task(python(HERE / "rates.py")))
+        await checks[0]
+        checks.append(asyncio.create_task(copies()))
     if "answers" in options.steps:
         checks.append(asyncio.create_task(passes(answers.check(options.tokenizer))))
     is_timed = "speed" not in options.steps or await passes(

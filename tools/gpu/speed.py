@@ -4,9 +4,9 @@ import asyncio
 import math
 import os
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from statistics import mean, median
 
@@ -28,7 +28,9 @@ from rig import (
 )
 
 TOKEN_BYTES, STREAMS, STREAM_TOKENS, RUNS = 128 << 10, 4, 2400, 3
+PATIENCE_S = 20 if IS_GPU else 300
 Fleets = dict[str, list[Server]]
+Run = Callable[[list[Server]], Awaitable[dict[str, float]]]
 
 
 async def after_prefill(length: int, stages: list[Server]) -> dict[str, float]:
@@ -70,15 +72,20 @@ async def itl(count: int, stages: list[Server]) -> dict[str, float]:
     return {"ITL": mean(gaps or [math.nan])}
 
 
-async def by_turns(
-    title: str, fleets: Fleets, run: Callable[[list[Server]], Awaitable[dict[str, float]]]
-) -> bool:
-    runs: dict[str, list[dict[str, float]]] = {name: [] for name in fleets}
+async def attempt(name: str, fleets: Fleets, run: Run) -> list[dict[str, float]]:
+    """A fleet that fails or hangs is left out from then on."""
+    try:
+        return [await asyncio.wait_for(run(fleets[name]), PATIENCE_S)] if name in fleets else []
+    except (RuntimeError, TimeoutError, aiohttp.ClientError) as error:
+        say(f"{name} FAILED: {error!r}")
+        del fleets[name]
+        return []
+
+
+async def by_turns(title: str, fleets: Fleets, run: Run) -> None:
+    runs: dict[str, list[dict[str, float]]] = {name: [] for name in [*fleets, "NIXL"]}
     for name in [*fleets] * RUNS:
-        try:
-            runs[name].append(await run(fleets[name]))
-        except (RuntimeError, aiohttp.ClientError) as error:
-            say(f"{title}, {name} FAILED: {error}")
+        runs[name] += await attempt(name, fleets, run)
     for name, its in runs.items():
         for key in its[0] if its else ():
             ours, nixl = ([1000 * it[key] for it in runs[of]] for of in (name, "NIXL"))
@@ -87,7 +94,6 @@ async def by_turns(
                 median(ours) / median(nixl or [math.nan]),
             )
             say(f"{title}, {name}, {key}: {figures} ({ratio:.2f} of NIXL's)")
-    return all(len(it) == RUNS for it in runs.values())
 
 
 def give_each_stage_half_of_the_cores(server: Server) -> None:
@@ -110,19 +116,23 @@ async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object])
     for name, kind in {"Baton's connector": "Baton", "NIXL": "Nixl"}.items():
         names = (f"speed-{kind}-{it}" for it in ("prefill", "decode"))
         fleets[name] = [Server(it, f"{kind}Connector", model, flags) for it in names]
-    async with running(*(servers := [it for stages in fleets.values() for it in stages])):
+    async with AsyncExitStack() as stack:
+        starts = (stack.enter_async_context(running(*it)) for it in fleets.values())
+        errors = await asyncio.gather(*starts, return_exceptions=True)
+        for name, error in zip([*fleets], errors, strict=True):
+            if error:
+                say(f"{name} FAILED: {error}")
+                del fleets[name]
         await quiet
-        for server in [] if IS_GPU else servers:
+        for server in [] if IS_GPU else chain(*fleets.values()):
             give_each_stage_half_of_the_cores(server)
-        verdicts = []
         for length in lengths:
+            title, run = f"{length} tokens", partial(after_prefill, length)
             # NIXL's first transfer has a handshake, and a CPU's first pages are untouched memory.
             if length == lengths[0] or not IS_GPU:
-                firsts = (after_prefill(length, it) for it in fleets.values())
-                await asyncio.gather(*firsts, return_exceptions=True)
-            title = f"{length} tokens"
-            verdicts.append(await by_turns(title, fleets, partial(after_prefill, length)))
-            verdicts.append(await by_turns(title, fleets, partial(beside_streams, length)))
+                await asyncio.gather(*(attempt(it, fleets, run) for it in [*fleets]))
+            await by_turns(title, fleets, run)
+            await by_turns(title, fleets, partial(beside_streams, length))
             if length == lengths[0] and IS_GPU:
-                verdicts.append(await by_turns("60 streams", fleets, partial(itl, 60)))
-    return all(verdicts)
+                await by_turns("60 streams", fleets, partial(itl, 60))
+    return len(fleets) == len(errors)
