@@ -195,6 +195,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The new target, on real machines](the-new-target.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The first run on a GPU](the-first-run-on-a-gpu.md)
+- [Copies that no step waits for](asynchronous-copies.md)
 - [A table that stayed down](a-table-that-stayed-down.md)
 - [The main job in three versions](the-main-job-in-three-versions.md)
 - [Results of earlier versions](results-of-earlier-versions.md)

@@ -75,6 +75,6 @@ Admission by links has run only against a stand-in for the sidecar, so what it g
 **The first timing showed a loss of 5% on the slow link.** Every early pull was called off as its prompt ended, and all pages crossed again. vLLM adds its count of cached tokens to the last handle, so it looked like another.
 The test had shown it: 31 pages were sent for 30 that were staged. That was taken for a sample that proves a path, and the assertion was changed to one that a restart on loopback passes. It is back.
 
-A stream's last, partly filled block is handed off as it is. Its unused slots may hold an earlier request's bytes, which no model reads. A prefill clears such a block, and a decode does not.
+A stream's last, partly filled block is handed off as it is. Its unused slots may hold an earlier request's bytes, which no model reads. A prefill cleared such a block, and a decode [did not](bugs/a-moved-block-kept-earlier-bytes.md).
 
 Decode's vLLM polls while a load is under way, so an idle one now uses CPU for as long as its prompt is computed.

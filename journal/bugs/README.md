@@ -483,3 +483,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A gateway was ready before it was in service](a-gateway-was-ready-before-it-was-in-service.md)
 - [An expected failure that passed on a fast machine](an-expected-failure-that-passed-on-a-fast-machine.md)
 - [A budget that gpt-oss ignored](a-budget-that-gpt-oss-ignored.md)
+- [A moved block kept an earlier request's bytes](a-moved-block-kept-earlier-bytes.md)

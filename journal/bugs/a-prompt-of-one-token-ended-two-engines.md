@@ -4,6 +4,6 @@
 
 **Cause.** vLLM's convolution for CPU refuses the strides of a first step that has one token, and that error ends the engine. Baton's own probes and cuts had been changed to avoid such a step, but a client's prompt still reached it.
 
-**Fix.** The engine rejects such a job before it is scheduled, and the client gets a 400. With the connector alone, vLLM is as it would be without Baton.
+**Fix.** The engine rejects such a job before it is scheduled, and the client gets a 400. At first that was only behind the gateway. The check is now in vLLM's input processor, so it covers the connector alone too.
 
 **Test.** `test_a_prompt_of_one_token_ends_no_engine`, in `python/tests/test_kinds.py`.

@@ -371,7 +371,7 @@ impl<M: Memory> Sidecar<M> {
         metrics.counter("pages_staged", "Pages copied out of the engine and sealed", self.source.pages_staged);
         metrics.counter("pages_taken_over", "Pages copied from the caches of draining workers", self.cache_copy.pages_copied);
         metrics.counter("pages_sent_early", "Pages that began to leave before their prompt was computed", self.asks.pages_sent_early);
-        metrics.counters("fetches", "outcome", "Prompts asked of another sidecar", Outcome::NAMES.into_iter().zip(self.fetches.outcomes));
+        metrics.counters("fetches", "outcome", "Prompts, or pieces of long ones, asked of another sidecar", Outcome::NAMES.into_iter().zip(self.fetches.outcomes));
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {

@@ -240,7 +240,7 @@ async fn look_at(
     after.filter(|_| after != before).into_iter().for_each(nic_started);
 }
 
-/// Any rank's copy holds up the whole engine.
+/// Any rank's copy holds up its request.
 async fn follow_progress(sidecars: &[Server], driver: &Driver<WorkerShell>) {
     let ask = |(rank, sidecar): (usize, Server)| {
         let driver = driver.clone();
