@@ -41,6 +41,8 @@ const LEASE_AFTER_SENT: Duration = Duration::from_secs(4);
 
 /// A link that no fetch has used for this long is closed, or a large fleet would have one for every pair.
 const IDLE_MAX: Duration = Duration::from_secs(120);
+const CROWD_LINKS: usize = 512;
+const IDLE_MAX_WHEN_CROWDED: Duration = Duration::from_secs(5);
 
 /// Progress counts only after this, or a busy worker would never give a stream up.
 const SLOW_AFTER: Duration = Duration::from_millis(500);
@@ -466,9 +468,11 @@ impl Fetches {
     }
 
     fn close_idle_links(&mut self, now: Duration) {
-        self.sweep_at = now + IDLE_MAX / 2;
+        let idle_max =
+            if self.peers.len() > CROWD_LINKS { IDLE_MAX_WHEN_CROWDED } else { IDLE_MAX };
+        self.sweep_at = now + idle_max / 2;
         let is_open = |peer: &Arc<str>| self.open.values().any(|(_, it)| it.source == *peer);
-        let is_idle = |peer: &_, at: &mut Duration| now > *at + IDLE_MAX && !is_open(peer);
+        let is_idle = |peer: &_, at: &mut Duration| now > *at + idle_max && !is_open(peer);
         for (peer, _) in self.used_at.extract_if(.., is_idle) {
             self.actions.extend(self.peers.remove(&peer).map(|_| Action::HangUp(peer)));
         }
