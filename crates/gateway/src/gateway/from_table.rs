@@ -9,6 +9,9 @@ use super::{Gateway, Phase};
 use crate::request::{Request, Slot, origin_of};
 use crate::{Action, ClientId, Code, Error, Update};
 
+/// So many requests fit the processor's first cache.
+const COMMITS_PER_PREFETCH: usize = 32;
+
 impl Gateway {
     pub fn handle_table_up(&mut self, now: Duration, ordinal: usize) {
         self.ids.handle_link_up(now, ordinal);
@@ -44,9 +47,17 @@ impl Gateway {
 
     /// Follows every event, and acts on what the table's client has decided.
     pub(super) fn settle(&mut self, now: Duration) {
+        let mut commits = 0;
         loop {
             self.apply_updates();
             if let Some(event) = self.ids.poll_event() {
+                if let Event::Committed { .. } = event {
+                    if commits % COMMITS_PER_PREFETCH == 0 {
+                        let next = self.ids.next_commits().take(COMMITS_PER_PREFETCH);
+                        self.requests.prefetch(next.map(Slot), &self.ids);
+                    }
+                    commits += 1;
+                }
                 self.handle_table_event(now, event);
             } else if let Some(verdict) = self.quotas.poll_verdict() {
                 self.handle_verdict(now, verdict);

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use baton_ids::Client;
 use baton_protocol::{AttemptId, Priority, RequestKey};
+use baton_runtime::{prefetch, prefetch_line};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -77,6 +79,17 @@ impl Requests {
 
     pub(crate) fn get(&self, slot: Slot) -> Option<&Request> {
         self.slots.get(slot.0 as usize)
+    }
+
+    /// Loads what a token touches in each of those requests, none of which is in the processor's cache.
+    /// Each loop's misses overlap, and the second follows pointers that the first has loaded.
+    pub(crate) fn prefetch(&self, slots: impl Iterator<Item = Slot> + Clone, ids: &Client) {
+        let requests = slots.filter_map(|slot| self.get(slot));
+        requests.clone().for_each(prefetch);
+        for request in requests {
+            prefetch_line(request.answer.log.tokens.as_ptr_range().end.wrapping_sub(1));
+            request.commits.run().inspect(|&run| ids.prefetch(run));
+        }
     }
 
     pub(crate) fn get_mut(&mut self, slot: Slot) -> Option<&mut Request> {

@@ -33,6 +33,14 @@ impl Events {
         self.popped += count - self.queue.len();
     }
 
+    /// The gateway's slots of the commits that are next.
+    pub(super) fn next_commits(&self) -> impl Iterator<Item = u32> + Clone {
+        self.queue.iter().filter_map(|event| match *event {
+            Event::Committed { slot, .. } => Some(slot),
+            _ => None,
+        })
+    }
+
     /// Skips those of a run unless it `is_heeded`.
     pub(super) fn pop(&mut self, is_heeded: impl Fn(RunId) -> bool) -> Option<Event> {
         while let Some(event) = self.queue.pop_front() {

@@ -150,6 +150,11 @@ impl Client {
         event.or_else(|| self.lookups.poll_event())
     }
 
+    /// The slots of the [commits](Event::Committed) that have yet to be polled, in their order.
+    pub fn next_commits(&self) -> impl Iterator<Item = u32> + Clone {
+        self.shards.iter().flat_map(|it| it.events.next_commits())
+    }
+
     pub fn poll_actions(&mut self, now: Duration) -> impl Iterator<Item = Action> {
         let holds = self.shards.iter().map(|it| it.holds.len()).sum();
         let (interval, size) =
@@ -260,6 +265,11 @@ impl Client {
         delivered: u32,
     ) {
         self.shards[run.shard()].runs.append(run, tokens, logprobs, finish, delivered);
+    }
+
+    /// Begins to load what the run's next append will write.
+    pub fn prefetch(&self, run: RunId) {
+        self.shards[run.shard()].runs.prefetch(run.slot);
     }
 
     /// Drops what the run has not sent. It has no more events, though what it has sent may still win.

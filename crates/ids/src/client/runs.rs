@@ -1,5 +1,5 @@
 //! The tokens on their way to one shard. Every token that a gateway delivers passes here, so a run is
-//! found by its index, and its buffers are used again.
+//! found by its index, and has room for a few tokens in itself.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -7,6 +7,8 @@ use std::mem;
 use baton_protocol::packed::Packed;
 use baton_protocol::table::{Append, Appends, Extras, Outcome, Rejection, Slot};
 use baton_protocol::{Finish, Logprob, TokenId};
+use baton_runtime::prefetch;
+use smallvec::SmallVec;
 
 use super::events::Events;
 use super::output::{Event, RunId};
@@ -22,8 +24,8 @@ const COMMAND_BYTES: usize = 128 << 10;
 /// About what an append of one token takes.
 const APPEND_BYTES_USUAL: usize = 20;
 
-/// A buffer that has grown past this is not kept.
-const BUFFER_BYTES_KEPT: usize = 256;
+/// While one run is used, the one so far behind it is loaded.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// An append that has no outcome yet, and the log's length if it wins.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +56,7 @@ struct Run {
     position: u32,
     delivered: u32,
     /// Both are packed.
-    tokens: Vec<u8>,
+    tokens: SmallVec<[u8; 4 * TOKEN_BYTES]>,
     logprobs: Vec<u8>,
     /// How many of those tokens have been sent.
     sent: usize,
@@ -74,11 +76,7 @@ impl Run {
     }
 
     fn clear_tokens(&mut self) {
-        self.sent = 0;
-        for buffer in [&mut self.tokens, &mut self.logprobs] {
-            buffer.clear();
-            buffer.shrink_to(BUFFER_BYTES_KEPT);
-        }
+        (self.tokens, self.logprobs, self.sent) = (SmallVec::new(), Vec::new(), 0);
     }
 
     fn stop(&mut self, state: State) {
@@ -142,6 +140,10 @@ impl Runs {
 
     fn at(&mut self, Slot(slot): Slot) -> &mut Run {
         &mut self.by_slot[slot as usize]
+    }
+
+    pub(super) fn prefetch(&self, Slot(slot): Slot) {
+        prefetch(&self.by_slot[slot as usize]);
     }
 
     /// Returns a slot for a new hold, unless there is none left.
@@ -226,6 +228,7 @@ impl Runs {
         while appends.0.len() < COMMAND_BYTES
             && let Some(slot) = self.queue.pop_front()
         {
+            self.queue.get(PREFETCH_DISTANCE).inspect(|&&it| self.prefetch(it));
             let run = &mut self.by_slot[slot.0 as usize];
             if run.has_unsent() {
                 let length = run.pack(slot, &mut appends);
@@ -249,6 +252,7 @@ impl Runs {
         };
         let mut rejected = rejected.into_iter().peekable();
         for (index, &Sent { run: id, length }) in (0..).zip(sent) {
+            sent.get(index as usize + PREFETCH_DISTANCE).inspect(|it| self.prefetch(it.run.slot));
             let rejection = rejected.next_if(|it| it.0 == index).map(|it| it.1);
             let run = self.at(id.slot);
             if !run.is_running(id) {
