@@ -22,7 +22,7 @@ pub(super) async fn run_worker_link(
         Ok(connection) => {
             driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
             let deliver = |replies: Vec<Reply>| {
-                driver.with(|shell, now| {
+                driver.feed(|shell, now| {
                     for reply in replies {
                         shell.received.add_reply(&reply);
                         shell.gateway.handle_reply(now, id, reply);
@@ -48,23 +48,21 @@ pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
     driver.with(|shell, _| shell.replica_watch = ReplicaWatch::new(&addresses));
     for ordinal in 0..addresses.len() {
         let (secret, driver) = (driver.inspect(|shell| shell.secret.clone()), driver.clone());
-        let on_event = move |event| {
-            driver.with(|shell, now| match event {
-                LinkEvent::Up(link) => {
-                    shell.replicas.insert(ordinal, Box::new(move |call| link.send(call)));
-                    shell.gateway.handle_table_up(now, ordinal);
+        let on_event = move |event| match event {
+            LinkEvent::Up(link) => driver.with(|shell, now| {
+                shell.replicas.insert(ordinal, Box::new(move |call| link.send(call)));
+                shell.gateway.handle_table_up(now, ordinal);
+            }),
+            LinkEvent::Messages(replies) => driver.feed(|shell, now| {
+                for reply in replies {
+                    shell.received.add(MessageKind::Table);
+                    shell.gateway.handle_table_reply(now, ordinal, reply);
                 }
-                LinkEvent::Messages(replies) => {
-                    for reply in replies {
-                        shell.received.add(MessageKind::Table);
-                        shell.gateway.handle_table_reply(now, ordinal, reply);
-                    }
-                }
-                LinkEvent::Down => {
-                    shell.replicas.remove(&ordinal);
-                    shell.gateway.handle_table_down(now, ordinal);
-                }
-            });
+            }),
+            LinkEvent::Down => driver.with(|shell, now| {
+                shell.replicas.remove(&ordinal);
+                shell.gateway.handle_table_down(now, ordinal);
+            }),
         };
         tokio::spawn(keep_link(addresses.clone(), ordinal, secret, on_event));
     }
