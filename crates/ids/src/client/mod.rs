@@ -157,8 +157,7 @@ impl Client {
 
     pub fn poll_actions(&mut self, now: Duration) -> impl Iterator<Item = Action> {
         let holds = self.shards.iter().map(|it| it.holds.len()).sum();
-        let (interval, size) =
-            (session::interval(holds, self.shards.len()), self.replicas_per_shard);
+        let (interval, size) = (session::interval(holds), self.replicas_per_shard);
         for shard in &mut self.shards {
             shard.act(now, interval);
         }

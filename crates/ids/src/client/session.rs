@@ -17,10 +17,7 @@ const BATCH_COMMANDS_MAX: usize = 1024;
 /// Each batch wakes three processes, whatever its size. So the more requests a gateway has open, the
 /// further apart its batches are, and a lone request waits for nothing.
 const BATCH_INTERVAL_PER_HOLD: Duration = Duration::from_micros(20);
-const BATCH_INTERVAL_MAX: Duration = Duration::from_millis(8);
-
-/// Shards divide commands, but not messages. So a gateway that has several gathers for longer.
-const SHARDED_BATCH_INTERVAL_MAX: Duration = Duration::from_millis(16);
+const BATCH_INTERVAL_MAX: Duration = Duration::from_millis(16);
 
 /// While so many commands of appends have no outcome, or so many bytes, further tokens wait and merge.
 const APPENDS_PENDING_MAX: usize = 128;
@@ -56,9 +53,8 @@ const PENDING_MAX: usize = 8 * WINDOW;
 const FAR_AFTER: Duration = Duration::from_millis(200);
 
 /// The least time from one batch to the next, for a gateway that holds so many IDs in all.
-pub(super) fn interval(holds: usize, shards: usize) -> Duration {
-    let most = if shards > 1 { SHARDED_BATCH_INTERVAL_MAX } else { BATCH_INTERVAL_MAX };
-    most.min(BATCH_INTERVAL_PER_HOLD * holds as u32)
+pub(super) fn interval(holds: usize) -> Duration {
+    BATCH_INTERVAL_MAX.min(BATCH_INTERVAL_PER_HOLD * holds as u32)
 }
 
 /// How late the last outcomes were.
