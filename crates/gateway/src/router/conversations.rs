@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_protocol::Class;
 
 /// Its passes take 400 ms with nothing cached.
-const LONG_FROM_TOKENS: usize = 40_000;
+pub(crate) const LONG_FROM_TOKENS: usize = 40_000;
 const NEXT_TURN_EXPECTED_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]

@@ -91,7 +91,7 @@ pub struct Prefill {
     /// How soon the pages must be on their way for the request to meet its objective.
     #[n(5)]
     pub due_in: Duration,
-    /// The fleet is overloaded, so this prompt should give way to others that have more in the cache.
+    /// It is long, or the fleet is overloaded, so it should give way to prompts that have more in the cache.
     #[n(6)]
     pub prefers_hits: bool,
     #[serde(with = "packed")]
