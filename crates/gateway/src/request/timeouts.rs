@@ -231,7 +231,8 @@ impl Request {
     /// Only on its last try, since another worker may have time to meet its objective. In overload it
     /// would take the time of prompts that could be in time, and in a full pool the pages of streams.
     fn may_wait(&self, context: &Context) -> bool {
-        let has_room = |it: Transfer| !context.router.is_short_of_pages(it.route.decode);
+        let own_pages = self.details.placement.pages_missing(self.answer.position());
+        let has_room = |it: Transfer| !context.router.is_short_of_pages(it.route.decode, own_pages);
         self.priority == Priority::New
             && !self.class.is_batch()
             && self.details.retries.prompt_tries_left(false) <= 1

@@ -202,7 +202,7 @@ impl<'a> Choice<'a> {
     /// Slower tokens keep pages for longer. So a worker that is short of pages lends only to a prompt
     /// that would otherwise be close to late.
     fn lending_cost(self, (lender, _): Candidate<'a>) -> Duration {
-        if lender.node.is_short_of_pages() {
+        if lender.node.is_short_of_pages(0) {
             self.demand.objective.base * 3 / 4
         } else {
             LENDING_COST
@@ -266,7 +266,7 @@ impl<'a> Choice<'a> {
             if work.computed == tokens {
                 time += self.cache_worth(location.tokens as usize);
             }
-            if decode.node.is_short_of_pages() {
+            if decode.node.is_short_of_pages(0) {
                 time += CROWDING_COST;
             }
         }
