@@ -88,7 +88,7 @@ impl Lender {
             return Err(Refusal::Busy);
         } else if prefill.prepares_prompts {
             let others = (&decode.room, decode.pages_of(class.other()));
-            prefill.find_pages(now, &order, (decode.space(), others))?;
+            prefill.find_pages(now, &order, (decode.space(), others), decode.blocks())?;
             return prefill.accept(now, owner, order, outbox);
         }
         let victims = decode.victims_for(owner, class, order.length()).ok_or(Refusal::NoRoom)?;

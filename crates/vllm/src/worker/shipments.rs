@@ -3,10 +3,11 @@
 //! The first rank's sidecar says what has left. The other ranks send as much, at the same time.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_policy::prefill::{Applicant, Backlog, Shipment, Waiting};
-use baton_protocol::{self as protocol, BLOCK_TOKENS, Load, Owner, Promise, Refusal};
+use baton_protocol::{self as protocol, BLOCK_TOKENS, BlockHash, Load, Owner, Promise, Refusal};
 
 use super::{Action, Job, Order, Outbox, Tier};
 use crate::LinkLoad;
@@ -24,7 +25,8 @@ struct Prompt {
     due_at: Duration,
     /// From when its engine has begun it.
     promise: Option<Promise>,
-    is_staged: bool,
+    /// Once it is staged, the names of its blocks.
+    staged: Option<Arc<[BlockHash]>>,
     was_asked_for: bool,
     /// Its job, and the first block that is spare once its pages have left.
     spare: Option<(Job, u32)>,
@@ -72,8 +74,18 @@ impl Shipments {
         }
     }
 
-    pub(super) fn staged(&mut self, owner: Owner, spare: Option<(Job, u32)>) {
-        self.prompts.entry(owner).and_modify(|it| (it.is_staged, it.spare) = (true, spare));
+    pub(super) fn staged(
+        &mut self,
+        owner: Owner,
+        blocks: Arc<[BlockHash]>,
+        spare: Option<(Job, u32)>,
+    ) {
+        self.prompts.entry(owner).and_modify(|it| (it.staged, it.spare) = (Some(blocks), spare));
+    }
+
+    /// Those of each prompt that has been computed, and has yet to leave.
+    pub(super) fn blocks(&self) -> impl Iterator<Item = &[BlockHash]> {
+        self.prompts.values().filter_map(|it| it.staged.as_deref())
     }
 
     pub(super) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
@@ -85,7 +97,7 @@ impl Shipments {
     pub(super) fn follow(&mut self, now: Duration, link: LinkLoad, outbox: &mut Outbox) {
         for (&owner, prompt) in &mut self.prompts {
             prompt.was_asked_for |= prompt.pages_left(&link).is_some();
-            if let Some(pages) = prompt.pages_left(&link).or(prompt.is_staged.then_some(0)) {
+            if let Some(pages) = prompt.pages_left(&link).or(prompt.staged.is_some().then_some(0)) {
                 self.backlog.update(owner, owner, pages);
             }
         }

@@ -8,6 +8,7 @@ use baton_protocol::{
     BlockHash, BodyDigest, CallerId, Detach, Logprob, Owner, Run, Sampling, TokenId,
 };
 
+use super::cache::shared_blocks;
 use super::hand_off::HandOff;
 use super::{Job, Outbox, Request};
 
@@ -105,19 +106,10 @@ impl Stream {
         }
     }
 
-    /// How many of its cached blocks one of those streams has too. A name stands for all the blocks before it.
+    /// How many of its cached blocks one of those streams has too.
     pub(super) fn shared_with(&self, others: &[Self]) -> usize {
-        let mut shared = 0;
-        for other in others {
-            let end = self.cached.min(other.blocks.len());
-            while shared < end && self.blocks[shared] == other.blocks[shared] {
-                shared += 1;
-            }
-            if shared == self.cached {
-                break;
-            }
-        }
-        shared
+        let cached = &self.blocks[..self.cached];
+        others.iter().map(|it| shared_blocks(cached, &it.blocks)).max().unwrap_or(0)
     }
 
     /// Whether it shares a block that is counted as that stream's own.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_policy::PoolSpace;
 use baton_policy::decode::{batch_victim_for_pages, victim_for_pages};
-use baton_protocol::{BLOCK_TOKENS, Class, Failure, Owner, Priority, Refusal, Reply};
+use baton_protocol::{BLOCK_TOKENS, BlockHash, Class, Failure, Owner, Priority, Refusal, Reply};
 
 use super::Decode;
 use crate::worker::Outbox;
@@ -31,6 +31,11 @@ impl Decode {
     /// What is available leaves out the blocks of every stream that has been admitted.
     pub(in crate::worker) fn space(&self) -> PoolSpace {
         self.limits.space(&self.totals(), 0)
+    }
+
+    /// The names of those with which each stream began.
+    pub(in crate::worker) fn blocks(&self) -> impl Iterator<Item = &[BlockHash]> {
+        self.streams.iter().map(|it| &*it.blocks)
     }
 
     /// About how many blocks the streams of that class have.

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_policy::prefill::{Holding, Waiting};
-use baton_protocol::{
-    self as protocol, BLOCK_TOKENS, BlockHash, BodyDigest, Class, Owner, Reply, TokenId,
-};
+use baton_protocol::{self as protocol, BlockHash, BodyDigest, Class, Owner, Reply, TokenId};
 
 use super::prefix::{Offer, Prefix};
 use crate::worker::{Job, Outbox, Request};
@@ -81,12 +79,6 @@ impl Prompt {
         order.choice.is_some()
             && (self.holding.account.tenant, self.body) == (order.tenant, order.body)
             && (self.scores, self.blocks.last()) == (order.scores, order.blocks.last())
-    }
-
-    /// How many of the tokens that the engine has of it are the first of a prompt with those blocks too.
-    pub(super) fn tokens_shared_with(&self, blocks: &[BlockHash]) -> usize {
-        let pairs = self.blocks.iter().zip(blocks).take(self.done / BLOCK_TOKENS);
-        pairs.take_while(|(own, other)| own == other).count() * BLOCK_TOKENS
     }
 
     /// Where its next chunk, or the one that is being computed, should begin.
