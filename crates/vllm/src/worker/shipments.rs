@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_policy::prefill::{Applicant, Backlog, Shipment, Waiting};
-use baton_protocol::{self as protocol, BLOCK_TOKENS, BlockHash, Load, Owner, Promise, Refusal};
+use baton_protocol::{
+    self as protocol, BLOCK_TOKENS, BlockHash, Load, Owner, Promise, Refusal, Reply,
+};
 
-use super::{Action, Job, Order, Outbox, Tier};
+use super::{Action, Job, Order, Outbox, TICK, Tier};
 use crate::LinkLoad;
 
 #[derive(Default)]
@@ -18,6 +20,7 @@ pub(super) struct Shipments {
     backlog: Backlog<Owner>,
     prompts: BTreeMap<Owner, Prompt>,
     link: LinkLoad,
+    told_at: Duration,
 }
 
 #[derive(Default)]
@@ -103,6 +106,16 @@ impl Shipments {
         }
         let has_progressed = |it: &Prompt| it.pages_left(&link) != it.pages_left(&self.link);
         self.backlog.rotate_deferred(now, |owner| has_progressed(&self.prompts[&owner]));
+        let leaving = self.prompts.values().filter(|it| has_progressed(it));
+        if let Some(turn) = leaving.map(|it| it.due_at).min().filter(|_| now >= self.told_at + TICK)
+        {
+            // A gateway would take pages that wait for their turn on the link for lost.
+            let waits = |it: &Prompt| it.staged.is_some() && it.due_at > turn && it.was_asked_for;
+            for (&Owner { caller, attempt }, _) in self.prompts.iter().filter(|it| waits(it.1)) {
+                outbox.reply(caller, Reply::Progress { attempt });
+            }
+            self.told_at = now;
+        }
         for (_, left) in self.prompts.extract_if(.., |&owner, _| !self.backlog.contains(owner)) {
             // Pages that may yet be asked for must not be the first to be evicted.
             let Some((job, first)) = left.spare.filter(|_| left.was_asked_for) else { continue };
