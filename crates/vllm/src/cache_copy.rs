@@ -46,6 +46,7 @@ struct Running {
     /// How many more names it wants to be told.
     pages_left: usize,
     is_first_batch: bool,
+    is_fetching: bool,
     failures: u8,
 }
 
@@ -78,18 +79,21 @@ impl CacheCopy {
         now: Duration,
         (caller, source, time_max): (CallerId, Arc<str>, Duration),
         (pool, host): (&Pool, &HostTier),
-        fetches: &mut Fetches,
         outbox: &mut Outbox,
     ) {
         if self.running.is_some() {
             return outbox.reply(caller, Reply::CacheCopied(false));
         }
         let free = pool.counts().free.max(host.counts().free);
-        let pages_left = free.max(pool.size().max(host.size()) / 2);
-        let until = now.saturating_add(time_max);
-        let running =
-            Running { caller, source, until, pages_left, is_first_batch: true, failures: 0 };
-        self.running.insert(running).fetch_batch(now, pool, fetches);
+        self.running = Some(Running {
+            caller,
+            source,
+            until: now.saturating_add(time_max),
+            pages_left: free.max(pool.size().max(host.size()) / 2),
+            is_first_batch: true,
+            is_fetching: false,
+            failures: 0,
+        });
     }
 
     /// Leaves only those of the source's next names that are not here.
@@ -104,13 +108,12 @@ impl CacheCopy {
         names.retain(|&it| !has(it, cache, host));
     }
 
-    /// Takes the answer if it is to a batch, and then goes on with the next.
+    /// Takes the answer if it is to a batch.
     pub(crate) fn take(
         &mut self,
-        now: Duration,
         answer: Answer,
-        (pool, fetches): (&mut Pool, &mut Fetches),
-        outbox: &mut Outbox,
+        pool: &mut Pool,
+        fetches: &mut Fetches,
     ) -> Option<Answer> {
         let Some(running) = &mut self.running else { return Some(answer) };
         match answer {
@@ -124,23 +127,36 @@ impl CacheCopy {
         let pins = fetches.release(BATCH);
         self.pages_copied += pins.pages().len() as u64;
         pool.release(pins);
+        running.is_fetching = false;
+        None
+    }
+
+    /// Ends the copy, or begins its next batch. True if it has begun one.
+    pub(crate) fn advance(
+        &mut self,
+        now: Duration,
+        (pool, host): (&Pool, &HostTier),
+        fetches: &mut Fetches,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Some(running) = self.running.as_mut().filter(|it| !it.is_fetching) else {
+            return false;
+        };
         let has_failed = running.failures == FAILURES_IN_A_ROW_MAX;
         if has_failed || running.pages_left == 0 || now >= running.until {
             outbox.reply(running.caller, Reply::CacheCopied(!has_failed));
             self.running = None;
-        } else {
-            running.fetch_batch(now, pool, fetches);
+            return false;
         }
-        None
-    }
-}
-
-impl Running {
-    fn fetch_batch(&self, now: Duration, pool: &Pool, fetches: &mut Fetches) {
-        let pages =
-            (pool.available() / POOL_DIVISOR).min(self.pages_left).clamp(1, BATCH_PAGES_MAX);
-        let extent = Extent::Listed { pages: pages as u32, is_first: self.is_first_batch };
-        fetches.begin(now, BATCH, &self.source, (Vec::new(), 0), extent);
+        let pages = (pool.available() / POOL_DIVISOR).clamp(1, BATCH_PAGES_MAX);
+        // Or it would evict the last batches before they were in host memory.
+        running.is_fetching = host.pages_unsaved() <= pages;
+        if running.is_fetching {
+            let pages = pages.min(running.pages_left) as u32;
+            let extent = Extent::Listed { pages, is_first: running.is_first_batch };
+            fetches.begin(now, BATCH, &running.source, (Vec::new(), 0), extent);
+        }
+        running.is_fetching
     }
 }
 

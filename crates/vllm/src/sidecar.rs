@@ -216,9 +216,8 @@ impl<M: Memory> Sidecar<M> {
                 self.outbox.reply(caller, Reply::Listed { attempt, blocks });
             }
             Call::TakeCache(offer) => {
-                let Self { cache, host, fetches, outbox, .. } = self;
                 let order = (caller, offer.addresses, offer.time_max);
-                self.cache_copy.begin(now, order, (&cache.pool, host), fetches, outbox);
+                self.cache_copy.begin(now, order, (&self.cache.pool, &self.host), &mut self.outbox);
             }
             Call::Abort(attempt) => self.cancel(|owner| owner == Owner { caller, attempt }),
             Call::Discard(names) => names.into_iter().for_each(|name| self.cache.discard(name)),
@@ -425,10 +424,11 @@ impl<M: Memory> Sidecar<M> {
         self.prefixes.advance(now, &mut self.fetches);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         while let Some(answer) = self.prefixes.poll_answer(&mut self.fetches) {
-            match self.cache_copy.take(now, answer, (&mut cache.pool, &mut self.fetches), outbox) {
-                Some(answer) => self.fetches.actions.push_back(Action::Answer(answer)),
-                None => self.fetches.advance(now, incoming, &mut cache.pool, outbox),
-            }
+            let answer = self.cache_copy.take(answer, &mut cache.pool, &mut self.fetches);
+            self.fetches.actions.extend(answer.map(Action::Answer));
+        }
+        if self.cache_copy.advance(now, (&cache.pool, host), &mut self.fetches, outbox) {
+            self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         }
         outbox.counters.count_free_pages(now, cache.pool.counts().free);
     }

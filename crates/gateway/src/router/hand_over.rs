@@ -22,6 +22,7 @@ impl Router {
         let is_able = |it: &&Link<Worker>| {
             it.takes_work()
                 && it.id != from
+                && it.can_do(leaver.member.role)
                 && it.node.group == leaver.node.group
                 && self.capabilities(it.id).caches_answers
                 && it.node.copies_from.is_none()
