@@ -31,7 +31,7 @@ Each command passed at its commit, and failed with its fix undone, though one th
 | A gateway that was short of CPU went on taking requests. In a surge, 29 cancels took up to 316 ms. It now answers busy while it lags. Three were still late, for the reason below. | [The whole fleet](../the-first-full-size-runs.md), at twice the load | `cargo test -p baton-sim a_crowded_gateway` | 175fa72 |
 | In a long overload a gateway's memory crept upwards, from holes left by shrinking prompts and logs in place. | `baton chaos` | `baton chaos overload-3x --seed 1` | 83008c7 |
 | A NIC that had held writes, or a gateway that had moved many streams, stayed that large for good. The heap [never gave memory back](../memory-in-a-long-run.md). | `baton chaos soak` | `cargo test --test end_to_end a_nic_gives_back` | 02c7531 |
-| Prefill's table of origins doubled after 14 minutes, though it held no more than before. | `baton chaos soak` | `cargo test -p baton-worker the_table_does_not_grow` | 02c7531 |
+| Prefill's table of origins doubled after 14 minutes, though it held no more than before. | `baton chaos soak` | `cargo test -p baton-transfer the_table_does_not_grow` | 02c7531 |
 | A saturated gateway took every token that was waiting before it did anything else, and a cancel waited for that six times. In a surge, cancels took up to 293 ms. | [The whole fleet](../the-first-full-size-runs.md), at twice the load | `cargo test -p baton-sim a_cancel_does_not_wait` | 0632926 |
 | When one machine was lost, every column of the grid shifted, and a prefill node's connections went from 245 to 813. | [The whole fleet](../the-first-full-size-runs.md) | `cargo test -p baton-cluster losing_a_machine` | f79880d |
 | One lost packet made a cancel late, because Linux waits 200 ms to send it again. | [The audit](../past-verdicts.md#the-audit), on separate machines | `cargo test -p baton-runtime a_lost_packet` (the setting only) | d66c676 |

@@ -154,11 +154,13 @@ impl Engine {
         let event = if let Answer::Failed { failure, .. } = answer {
             cache.pool.release(pins);
             failure.map_or(Event::Failed, Event::Broken)
-        } else if sequence.load(cache, pins).is_ok() && sequence.tokens() == tokens {
+        } else if sequence.load(cache, pins).is_err() || sequence.tokens() != tokens {
+            Event::Broken(Failure::BadMemory)
+        } else if limit.tokens_left == 0 {
+            Event::Copied
+        } else {
             self.events.push((job, Event::Joined));
             return self.streams.join(now, job, sequence, limit);
-        } else {
-            Event::Broken(Failure::BadMemory)
         };
         cache.pool.release(sequence.into_pins());
         self.events.push((job, event));
@@ -299,7 +301,7 @@ impl Engine {
             } => {
                 let limit = Limit {
                     tenant: place?.account.tenant,
-                    tokens_left: max_tokens.max(1),
+                    tokens_left: max_tokens,
                     ignore_eos: sampling.ignore_eos,
                 };
                 (Pull { tokens: length as usize, blocks, limit, sequence: Sequence::default() }, it)

@@ -100,6 +100,7 @@ impl Settings {
             can_pause: false,
             is_measured: false,
             cuts_anywhere: true,
+            reads_only_pages: true,
             may_overrun: sidecar.cache.modelled_page_bytes() > PageLayout::default().page_bytes(),
             is_plaintext: self.encryption == Encryption::Off,
             is_rdma: self.transport == Transport::Rdma,

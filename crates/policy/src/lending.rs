@@ -4,7 +4,6 @@
 //! │ step │ pass │ step │ pass │ step │      a round fits in the inter-token objective
 //! ```
 
-use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::{Class, ItlObjective, PASS_TIME_MIN};
@@ -88,7 +87,6 @@ pub fn needs_the_machine(now: Duration, prompts: impl Iterator<Item = Waiting>, 
 #[derive(Default)]
 pub struct TimeSlices {
     objective: ItlObjective,
-    busy_until: Duration,
     step_ended_at: Duration,
     /// Nothing has run since that step.
     is_after_step: bool,
@@ -136,20 +134,8 @@ impl TimeSlices {
         (self.step_ended_at, self.is_after_step) = (at, true);
     }
 
-    /// Every pass and step is entered here. Returns its length.
-    pub fn occupy(&mut self, span: Range<Duration>) -> Duration {
-        assert!(span.start >= self.busy_until, "a machine does one thing at a time");
-        self.busy_until = span.end;
-        span.end - span.start
-    }
-
     pub fn lent(&mut self) {
         self.has_lent = true;
-    }
-
-    /// How much of the round that ends with a step at that time has gone to a pass.
-    pub fn lent_before(&self, step_at: Duration) -> Duration {
-        step_at.saturating_sub(self.step_ended_at) * u32::from(self.has_lent)
     }
 
     /// The next step has followed the last one, with no pass between.

@@ -3,18 +3,22 @@
 use baton_protocol::WorkerInfo;
 
 #[test]
-fn a_fake_worker_that_names_no_seed_has_the_engine_of_seed_0() {
-    let [unnamed, zero, one] = [None, Some(0), Some(1)].map(|weights| WorkerInfo {
-        model: "model".into(),
-        layout: "layout".into(),
-        pool_tokens: 1,
-        page_bytes: None,
-        itl_objective: Default::default(),
-        capabilities: Default::default(),
-        host_tokens: None,
-        served: None,
-        weights,
-    });
-    assert_eq!(unnamed.engine(), zero.engine());
-    assert_ne!(unnamed.engine(), one.engine());
+fn an_engine_is_known_by_its_weights_or_else_by_its_layout() {
+    let engine = |layout: &str, weights| {
+        let info = WorkerInfo {
+            model: "model".into(),
+            layout: layout.into(),
+            pool_tokens: 1,
+            page_bytes: None,
+            itl_objective: Default::default(),
+            capabilities: Default::default(),
+            host_tokens: None,
+            served: None,
+            weights,
+        };
+        info.engine()
+    };
+    assert_eq!(engine("one", Some(0)), engine("other", Some(0)));
+    assert_ne!(engine("one", Some(0)), engine("one", Some(1)));
+    assert_ne!(engine("one", None), engine("other", None));
 }

@@ -42,18 +42,10 @@ impl Link {
         (seconds > 0.0).then(|| (time.as_secs_f64() / seconds) as usize)
     }
 
-    pub fn page_time_to(&self, now: Duration, nic: &str) -> Duration {
-        self.slow_path_page_time(now, nic).unwrap_or_else(|| self.page_time(now))
-    }
-
     /// How much of its time has lately gone to pages.
     pub fn utilisation(&self, now: Duration) -> f32 {
         let pages_per_second = self.pages_sent.at(now) * 2_f64.ln() / HALF_LIFE.as_secs_f64();
         (pages_per_second * self.page_seconds.at(now)).min(1.0) as f32
-    }
-
-    pub(crate) fn slow_path_page_time(&self, now: Duration, nic: &str) -> Option<Duration> {
-        self.slow_paths.get(nic).map(|seconds| Duration::from_secs_f64(seconds.at(now)))
     }
 
     pub(crate) fn slow_paths(&self, now: Duration) -> impl Iterator<Item = (&Arc<str>, Duration)> {

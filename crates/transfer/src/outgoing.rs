@@ -87,16 +87,7 @@ impl Outgoing {
         Some((departure.owner?, id, departure.pages.saturating_sub(pages_sent)))
     }
 
-    /// How long a ticket's pages would take, behind the others for its NIC, if the way there is
-    /// far slower than this machine's own link.
-    pub fn slow_path_time(&self, now: Duration, destination: &Destination) -> Option<Duration> {
-        let page_time = self.link.slow_path_page_time(now, &destination.nic)?;
-        let ahead = self.departures.values().filter(|it| it.nic == destination.nic);
-        let pages = ahead.map(|it| it.pages - it.pages_sent).sum::<usize>();
-        Some(page_time * (pages + destination.ticket.pages.len()) as u32)
-    }
-
-    /// Each NIC to which the way is that slow, with a page's time and the pages that have yet to leave.
+    /// Each NIC to which the way is far slower than this link, with a page's time and the pages that have yet to leave.
     pub fn slow_paths(&self, now: Duration) -> impl Iterator<Item = (Arc<str>, (Duration, usize))> {
         self.link.slow_paths(now).map(|(nic, page_time)| {
             let ahead = self.departures.values().filter(|it| it.nic == *nic);

@@ -384,19 +384,7 @@ impl Fetches {
             let owner = Owner { caller: ENGINE, attempt: AttemptId(self.attempts) };
             let (source, blocks) = (member_at(&fetch.source).id(), fetch.names.clone());
             let slots = blocks.len() * SLOTS - fetch.empty_slots;
-            incoming.open(
-                now,
-                Expected {
-                    owner,
-                    source,
-                    slots,
-                    blocks,
-                    held_pages: 0,
-                    extra_wait: Duration::ZERO,
-                },
-                pool,
-                outbox,
-            );
+            incoming.open(now, Expected { owner, source, slots, blocks }, pool, outbox);
             self.unbound.insert(owner.attempt);
             self.open.insert(owner.attempt, (id, fetch));
         }

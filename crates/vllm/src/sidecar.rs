@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_pool::{Incarnation, Live, Pool};
-use baton_protocol::{Call, CallerId, Promise, Reply, WorkerInfo};
+use baton_protocol::{Call, CallerId, Failure, Promise, Reply, WorkerInfo};
 use baton_runtime::Metrics;
 use baton_transfer::devices::Event;
 use baton_transfer::{
@@ -410,17 +410,21 @@ impl<M: Memory> Sidecar<M> {
     fn settle(&mut self, now: Duration) {
         let Self { cache, host, incoming, outgoing, outbox, .. } = self;
         let mut loaded_for_asks = Live::default();
-        host.advance(now, cache, outgoing, outbox);
-        while let Some(arrived) = host.poll_arrived(now, incoming, &mut cache.pool, outbox) {
+        host.advance(now, cache, outbox);
+        while let Some(arrived) = incoming.poll_arrived().or_else(|| host.poll_loaded()) {
             match arrived.owner.caller {
-                ENGINE => self.fetches.arrived(now, arrived, &mut cache.pool),
+                ENGINE => {
+                    let is_broken = matches!(arrived.pages, Err(Failure::TransferBroken));
+                    outbox.counters.transfers_broken += u64::from(is_broken);
+                    self.fetches.arrived(now, arrived, &mut cache.pool);
+                }
                 LOADER => self.prefixes.loaded(arrived),
                 _ => loaded_for_asks.append(arrived.pages.unwrap_or_default()),
             }
         }
         self.asks.serve(now, &self.source, (cache, host), outgoing, outbox);
         cache.pool.release(loaded_for_asks);
-        host.advance(now, cache, outgoing, outbox);
+        host.advance(now, cache, outbox);
         self.prefixes.advance(now, &mut self.fetches);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         while let Some(answer) = self.prefixes.poll_answer(&mut self.fetches) {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use baton_fake::sealed_bytes;
 use baton_model::PageLayout;
 use baton_transport::wire::HEADER_BYTES;
-use baton_worker::sealed_bytes;
 
 /// How much of a link's time one burst of modelled pages takes.
 const BURST_TIME: Duration = Duration::from_millis(1);

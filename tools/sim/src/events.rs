@@ -67,7 +67,7 @@ pub(crate) enum Input {
     // To a worker.
     NicExited,
     /// One of its threads gets round to this.
-    Job(baton_worker::Job),
+    Job(baton_fake::Job),
 
     // To a replica.
     FromOperator(table::Call),

@@ -21,7 +21,6 @@ mod clock;
 mod conditions;
 #[cfg(test)]
 mod disk_tests;
-mod either;
 mod events;
 mod excuses;
 mod faults;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use baton_fake::Sabotage;
 use baton_ids::replica::Settings;
 use baton_lab::traffic::model_name;
 use baton_model::{PageLayout, Profile};
 use baton_protocol::table::Shard;
 use baton_protocol::{Role, ServedModel};
 use baton_transport::FenceKind;
-use baton_worker::Sabotage;
 
 use crate::conditions::Conditions;
 use crate::ids::ProcessId;

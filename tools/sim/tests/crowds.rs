@@ -163,6 +163,14 @@ fn a_gateway_refuses_new_requests_for_as_long_as_tokens_wait_to_be_written() {
 #[test]
 fn a_tenants_longest_prompts_go_to_the_workers_a_few_at_a_time() {
     let mut gateway = gateway_asked(20, 15_000);
+    for action in Vec::from_iter(gateway.poll_actions()) {
+        let Action::Call(link, Call::Locate { attempt, depth, .. }) = action else { continue };
+        gateway.handle_reply(
+            Duration::ZERO,
+            link,
+            Reply::Located { attempt, depth, location: None },
+        );
+    }
     let is_reservation = |action: &Action| matches!(action, Action::Call(_, Call::Reserve(_)));
     assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 2);
 
@@ -178,8 +186,12 @@ fn reservation(gateway: &mut Lone) -> Option<(LinkId, Reserve)> {
     })
 }
 
-/// Answers a reservation as its two workers would, up to the first token.
-fn begin_stream(gateway: &mut Lone, decode: LinkId, Reserve { attempt, tokens, .. }: Reserve) {
+/// Answers a reservation as its two workers would, up to the first token. Returns the one that had the pass.
+fn begin_stream(
+    gateway: &mut Lone,
+    decode: LinkId,
+    Reserve { attempt, tokens, .. }: Reserve,
+) -> LinkId {
     let (now, destination) = (Duration::ZERO, destination(tokens as usize));
     gateway.handle_reply(now, decode, Reply::Granted { attempt, destination });
     let Some(Action::Call(source, _)) = gateway.poll_actions().next() else { panic!("no order") };
@@ -187,6 +199,7 @@ fn begin_stream(gateway: &mut Lone, decode: LinkId, Reserve { attempt, tokens, .
     let run = Run { attempt, position: tokens, count: 1, finish: None };
     let step = Step { runs: vec![run], tokens: vec![TokenId(1)], logprobs: None };
     gateway.handle_reply(now, decode, Reply::Step(step));
+    source
 }
 
 #[test]
@@ -196,8 +209,7 @@ fn a_worker_that_ran_one_attempts_passes_may_run_the_next_ones_steps() {
     list(&mut gateway, &nodes[..2], Capabilities { is_elastic: true, ..Capabilities::default() });
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
-    let lender = first.source;
-    begin_stream(&mut gateway, decode, first);
+    let lender = begin_stream(&mut gateway, decode, first).node;
     list(&mut gateway, &nodes, Capabilities::default());
     gateway.handle_link_down(Duration::ZERO, decode, true);
     assert_eq!(reservation(&mut gateway).unwrap().0.node, lender);
@@ -290,7 +302,7 @@ fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
 fn gateway_with_two_workers() -> Lone {
     let mut gateway = Lone::default();
     let nodes = [("prefill", Role::Prefill), ("decode", Role::Decode)];
-    list(&mut gateway, &nodes, Capabilities { parks: true, ..Capabilities::default() });
+    list(&mut gateway, &nodes, Capabilities::default());
     gateway
 }
 

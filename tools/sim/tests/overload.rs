@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use baton_fake::Sabotage;
 use baton_gateway::Code;
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_protocol::{BlockHash, Call, CallerId, Priority, Refusal, Reply, Role, TtftObjective};
 use baton_sim::rig::{Answer, Lane, Lone, Machine, Message, Rig, Solo, chat, reservation};
 use baton_transport::FenceKind;
-use baton_worker::Sabotage;
 
 /// Prefill can do a hundred of these prompts a second, and is offered two hundred. For the first
 /// three seconds that could be a burst.
@@ -68,7 +68,7 @@ fn a_raised_objective_gives_that_much_queue() {
     let gateway = Lone::with_objective(objective);
     let mut rig = Rig::behind(gateway, FenceKind::Revoke, 300_000, Sabotage::default());
     let [served, refused] = burst(&mut rig, 80, 3300);
-    assert!(refused.is_empty() && served[79].as_secs() > 35, "{served:?}");
+    assert!(refused.is_empty() && served[79].as_secs() > 35, "{served:?} {refused:?}");
     let is_accepted = |it: &&Message| matches!(it, Message::Reply(_, _, Reply::Accepted { .. }));
     assert_eq!(rig.history.iter().filter(is_accepted).count(), 80, "one timed out in the queue");
 }

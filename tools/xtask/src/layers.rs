@@ -38,7 +38,6 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "transfer" => is_below_nodes && used != "model",
         "vllm" => (is_below_nodes && used != "model") || matches!(used, "policy" | "transfer"),
         "fake" => is_below_nodes || matches!(used, "policy" | "transfer" | "vllm"),
-        "worker" => is_below_nodes || matches!(used, "policy" | "transfer"),
         // Of a model, they know only a tokenizer.
         "gateway" => (is_below_nodes && used != "model") || matches!(used, "ids" | "usage"),
         "ids" => matches!(used, "cluster" | "protocol" | "runtime" | "transport"),

@@ -31,10 +31,9 @@ const ADDITIONS: &[(&str, &str, &str)] = &[
         "self.actions.push(Action::Call(id, Call::Hello(self.me)));",
         "self.actions.push(Action::Call(id, Call::Hint(1)));",
     ),
-    ("crates/worker/src/node.rs", "=> self.welcome(now, caller),", "Call::Hint(_) => {}"),
     // From a worker to a gateway: a field.
     ("crates/protocol/src/worker/load.rs", "pub struct Load {", "#[n(40)] pub heat: Option<f32>,"),
-    ("crates/worker/src/node.rs", "let load = Load {", "heat: Some(0.5),"),
+    ("crates/vllm/src/worker/mod.rs", "let mut load = Load {", "heat: Some(0.5),"),
     // From a gateway to the ID table: a field that goes into its log, and a message.
     ("crates/protocol/src/table/mod.rs", "pub struct Batch {", "#[n(40)] pub trace: Option<u64>,"),
     ("crates/ids/src/client/session.rs", "Batch { lease,", "trace: Some(1),"),

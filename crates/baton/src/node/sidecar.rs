@@ -49,14 +49,14 @@ pub struct SidecarArgs {
     // Off for that very reason. Turn it on only to check a test. See journal/chaos-runs.md.
     #[cfg(feature = "sabotage")]
     #[arg(long, env = "BATON_SABOTAGE")]
-    sabotage: Option<baton_worker::Sabotage>,
+    sabotage: Option<baton_fake::Sabotage>,
 }
 
 pub fn sidecar(args: SidecarArgs) -> Result<()> {
     #[cfg(feature = "sabotage")]
     let sabotage = args.sabotage.unwrap_or_default();
     #[cfg(not(feature = "sabotage"))]
-    let sabotage = baton_worker::Sabotage::default();
+    let sabotage = baton_fake::Sabotage::default();
 
     let share = args.ranks.map(|ranks| Size::Share { pages_max: args.pages, ranks });
     let size = share.unwrap_or(Size::Exactly(args.pages));

@@ -217,7 +217,7 @@ impl Model {
         let longest = |part: fn(&ServedModel) -> Option<Duration>, default| {
             let times = infos.clone().zip(served.clone()).filter_map(|(info, served)| {
                 // The decodes of a named real model leave it to what its prefills measure.
-                let is_measured = info.capabilities.is_measured() && served.name.is_some();
+                let is_measured = info.capabilities.is_measured && served.name.is_some();
                 part(served).or((!is_measured).then_some(default))
             });
             times.max().unwrap_or(default).min(OBJECTIVE_MAX)

@@ -35,7 +35,7 @@ impl EarlierStreams {
     }
 
     /// A source has been asked for pages. A preempted stream's are asked for only once.
-    pub(super) fn ticket_passed_on(&mut self) {
+    pub(super) fn source_asked(&mut self) {
         self.preempted = None;
     }
 

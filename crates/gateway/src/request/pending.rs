@@ -35,18 +35,6 @@ impl Pending {
         self.tokens_offered += tokens;
     }
 
-    /// Adds to an offer that is still open, but not beyond `tokens_max` in all.
-    pub(super) fn add_to_offer(
-        &mut self,
-        admission: &mut Admission,
-        tokens: usize,
-        tokens_max: usize,
-    ) {
-        if self.tokens_offered > 0 {
-            self.offer(admission, tokens.min(tokens_max.saturating_sub(self.tokens_offered)));
-        }
-    }
-
     pub(super) fn end_offer(&mut self, admission: &mut Admission) {
         admission.end_offer(self.account, mem::take(&mut self.tokens_offered));
     }

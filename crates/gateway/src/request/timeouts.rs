@@ -10,7 +10,7 @@ use super::deadlines::{FIRST_TOKEN_LIMIT, REFUSE_AFTER};
 use super::{Context, Fill, Request, State, Transfer};
 use crate::{Error, LinkId};
 
-/// Silence after a call, and after the last page has left. Both double with every fault in a row.
+/// Silence after a call, and after the last page was staged. Both double with every fault in a row.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -44,9 +44,7 @@ impl Request {
     /// Looks at every wait.
     pub(crate) fn review(&mut self, context: &mut Context) {
         self.review_move(context, REPLY_TIMEOUT);
-        if let State::Reserving(it)
-        | State::Filling(it, Fill::Asked | Fill::Fetching | Fill::Sent(_)) = self.state
-        {
+        if let State::Reserving(it) | State::Filling(it, Fill::Asked | Fill::Staged) = self.state {
             context.router.transfer_is_silent(context.now, it.route, self.silence(context));
         }
         if matches!(self.state, State::Adopting(_)) && self.is_adoption_late(context) {
@@ -92,11 +90,10 @@ impl Request {
             > match self.state {
                 State::Reserving(it) => after_call(it.route.decode),
                 State::Filling(it, Fill::Asked) => after_call(it.route.source),
-                State::Filling(_, Fill::Fetching) => doubled(ANSWER_TIMEOUT),
                 State::Filling(_, Fill::Accepted) => {
                     QUEUE_WAIT_MAX + self.extra_wait(context).unwrap_or_default() + QUEUE_TIMEOUT
                 }
-                State::Filling(it, Fill::Sent(_)) => {
+                State::Filling(it, Fill::Staged) => {
                     let step_time = context.router.step_time(it.route.decode);
                     // That one is measured, and so needs no backoff.
                     let usual = (2 * context.router.delivery.slowest()).min(FIRST_TOKEN_LIMIT);
@@ -144,7 +141,7 @@ impl Request {
     pub(super) fn pass_due_in(&self, context: &Context, source: LinkId) -> Duration {
         let due_in = self.pages_due_in(context);
         let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN;
-        if is_long || !context.router.capabilities(source).is_measured() {
+        if is_long || !context.router.capabilities(source).is_measured {
             return due_in;
         }
         let due_at = self.details.deadlines.safe_pass_due_at(context.objective);
@@ -158,9 +155,7 @@ impl Request {
         let (faults, is_progressing) = (retries.faults(), retries.is_progressing(context.awake));
         let waits_for_table = self.commits.waits_for_table();
         let is_on_its_way = match self.state {
-            State::Filling(_, Fill::Accepted | Fill::Sent(_)) => faults == 0 || is_progressing,
-            // Its prefix is on its way to prefill.
-            State::Filling(_, Fill::Asked | Fill::Fetching) => is_progressing,
+            State::Filling(_, Fill::Accepted | Fill::Staged) => faults == 0 || is_progressing,
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
             _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
         };
@@ -220,7 +215,7 @@ impl Request {
             due_in: fails_at.saturating_sub(context.awake + context.router.delivery.margin()),
             may_overrun: self.details.retries.faults() == 0
                 && source.may_overrun
-                && (is_long || !source.is_measured()),
+                && (is_long || !source.is_measured),
             may_give_way: (self.class.is_batch()
                 && self.answer.position() >= GIVES_WAY_FROM_TOKENS)
                 .then_some(true),

@@ -136,7 +136,6 @@ fn streams_are_not_packed_onto_a_worker_that_has_a_long_prompt() {
 #[test]
 fn a_stray_worker_with_other_weights_gets_no_new_request_while_the_pair_is_silent() {
     let mut router = fleet(1, 2, |name, info, _| {
-        info.capabilities.sends_to_itself = Some(true);
         if name == "d1" {
             (info.layout, info.weights) = ("other".into(), Some(1));
         }
@@ -146,13 +145,12 @@ fn a_stray_worker_with_other_weights_gets_no_new_request_while_the_pair_is_silen
 }
 
 fn able_to_work_alone(decodes: usize) -> Router {
-    fleet(0, decodes, |_, info, _| info.capabilities.sends_to_itself = Some(true))
+    fleet(0, decodes, |_, _, _| ())
 }
 
 #[test]
 fn a_versions_last_worker_does_both_stages_only_of_its_own_answers() {
     let router = fleet(1, 1, |name, info, _| {
-        info.capabilities.sends_to_itself = Some(true);
         (info.layout, info.weights) = (name.into(), Some(u64::from(name == "d0")));
     });
     assert!(decodes_chosen(&router).is_empty() && !router.is_ready());

@@ -49,8 +49,7 @@ impl Router {
         match &link.node.info {
             _ if link.has_failed() || link.is_silent => Reach::Unreachable,
             None => Reach::Dialling,
-            Some(info) if info.capabilities.parks => Reach::Linked(link.id),
-            Some(_) => Reach::Unreachable,
+            Some(_) => Reach::Linked(link.id),
         }
     }
 
@@ -141,7 +140,7 @@ impl Router {
     /// As [`Self::reach`], for a worker whose link has broken, which is waited for only briefly.
     pub(crate) fn reach_again(&self, now: Duration, worker: NodeId) -> Reach {
         let Some(link) = self.links.get(worker) else { return Reach::Unreachable };
-        if self.capabilities(link.id).parks {
+        if link.is_answering() && link.node.info.is_some() {
             Reach::Linked(link.id)
         } else if !link.is_dead && now < link.node.lost_at + REDIAL_WAIT_MAX {
             Reach::Dialling

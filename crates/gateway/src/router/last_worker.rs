@@ -44,11 +44,9 @@ impl Router {
             .filter(|it| !is_lost(it) && (engine.is_none() || it.node.engine == engine))
             .filter(|it| it.node.info.as_ref().is_none_or(|it| it.has_adapter(adapter)));
         let last = left.next().filter(|it| it.is_answering() && left.next().is_none())?;
-        let is_able = last.is_elastic()
-            && last.node.info.as_ref()?.capabilities.sends_to_itself == Some(true);
         let is_wanted =
             engine.is_some() || (self.links_to_all && !is_outnumbered(last, &self.links));
-        (is_able && is_wanted).then_some(last)
+        (last.is_elastic() && is_wanted).then_some(last)
     }
 }
 

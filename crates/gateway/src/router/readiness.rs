@@ -88,7 +88,7 @@ impl Router {
                     "no worker for the other stage has {own}{}",
                     String::from_iter(others)
                 )),
-                Some(nic) if info.capabilities.needs_samples() => Err(format!(
+                Some(nic) if info.capabilities.needs_samples => Err(format!(
                     "no page has crossed to or from its sidecar at {nic}: check each connector's \
                      `host` and secret, any firewall, and the log of decode's vLLM"
                 )),
@@ -137,7 +137,7 @@ impl Router {
         }));
         let round = self.nic_rounds.wrapping_add((node.0 ^ self.me.0) as usize);
         if let Some(place) = round.checked_rem(senders.len()) {
-            let call = if info.capabilities.needs_samples() {
+            let call = if info.capabilities.needs_samples {
                 Call::StageSample
             } else {
                 Call::DialNic(nic.clone())
@@ -190,7 +190,7 @@ fn can_reach_own_nic(link: &Link<Worker>) -> bool {
 }
 
 fn is_unproved(Link { node, .. }: &Link<Worker>) -> bool {
-    node.info.as_ref().is_some_and(|it| it.capabilities.needs_samples())
+    node.info.as_ref().is_some_and(|it| it.capabilities.needs_samples)
         && node.unreached_nic.is_some()
 }
 

@@ -20,12 +20,12 @@ fn report(router: &mut Router, link: LinkId, streams: u32) {
     router.handle_reply(NOW, link, &Reply::Load(load));
 }
 
-/// One prefill and three decodes. Those that pull are vLLMs with a second tier.
-pub(super) fn idle_fleet(pulls: bool) -> Router {
-    idle_fleet_of(3, pulls)
+/// One prefill and three decodes. Real ones are vLLMs with a second tier.
+pub(super) fn idle_fleet(is_real: bool) -> Router {
+    idle_fleet_of(3, is_real)
 }
 
-pub(super) fn idle_fleet_of(decodes: usize, pulls: bool) -> Router {
+pub(super) fn idle_fleet_of(decodes: usize, is_real: bool) -> Router {
     let member = |name: &str, role| Member::new(name, role, name);
     let me = member("g0", Role::Gateway);
     let mut router = Router::new(&me, NodeId(1), "model".into(), TtftObjective::default());
@@ -36,13 +36,13 @@ pub(super) fn idle_fleet_of(decodes: usize, pulls: bool) -> Router {
     for action in Vec::from_iter(router.poll_actions()) {
         let Action::Dial(link, _) = action else { continue };
         router.handle_link_up(NOW, link);
-        router.handle_reply(NOW, link, &welcome(pulls));
+        router.handle_reply(NOW, link, &welcome(is_real));
         report(&mut router, link, 0);
     }
     router
 }
 
-pub(super) fn welcome(pulls: bool) -> Reply {
+pub(super) fn welcome(is_real: bool) -> Reply {
     Reply::Welcome(WorkerInfo {
         host_tokens: None,
         served: None,
@@ -53,10 +53,9 @@ pub(super) fn welcome(pulls: bool) -> Reply {
         page_bytes: None,
         itl_objective: Default::default(),
         capabilities: Capabilities {
-            pulls,
-            is_measured: Some(pulls),
+            is_measured: is_real,
+            needs_samples: is_real,
             is_elastic: true,
-            sends_to_itself: Some(true),
             caches_answers: true,
             ..Default::default()
         },

@@ -44,7 +44,7 @@ impl WorkerInfo {
     /// The most that one request can have in its pages, which never hold an answer's last token.
     /// Only a real engine has a context of its own: the fake model's is kept by gateways.
     pub fn request_tokens_max(&self) -> u64 {
-        let context = self.context_tokens().filter(|_| self.capabilities.is_measured());
+        let context = self.context_tokens().filter(|_| self.capabilities.is_measured);
         let context = context.map(|it| it.saturating_sub(1).into());
         self.pool_tokens.min(context.unwrap_or(u64::MAX))
     }
@@ -56,8 +56,7 @@ impl WorkerInfo {
     }
 
     pub fn engine(&self) -> EngineDigest {
-        // A fake model that names no seed has seed 0.
-        match self.weights.or((!self.capabilities.pulls).then_some(0)) {
+        match self.weights {
             Some(weights) => EngineDigest::of(&self.model, &weights.to_string()),
             None => EngineDigest::of(&self.model, &self.layout),
         }
@@ -74,64 +73,34 @@ impl WorkerInfo {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Deserialize)]
 pub struct Capabilities {
-    /// It takes [`crate::Call::Migrate`] or, if it pulls, a hand-off of any [`crate::Sequence`].
+    /// It can hand off any [`crate::Sequence`], even of a stream that has stopped.
     #[n(0)]
-    pub migrates: bool,
-    /// It takes [`crate::Call::Detach`].
-    #[n(1)]
-    pub parks: bool,
+    pub cuts_anywhere: bool,
     /// It takes [`crate::Call::Cache`].
     #[n(2)]
     pub caches_answers: bool,
-    /// It does either stage, runs passes between its steps, and takes [`crate::Call::SendPrefix`].
+    /// It does either stage, and computes prompts between its steps.
     #[n(3)]
     pub is_elastic: bool,
     /// Its passes or transfers may need longer than the limit on a first token.
     #[n(4)]
     pub may_overrun: bool,
-    /// It takes [`crate::Call::Pull`]. No other worker is ever told the tokens of what it decodes.
-    #[n(5)]
-    pub pulls: bool,
     /// Its pages travel unencrypted. That changes no answer, so it is no part of the layout.
     #[n(6)]
     pub is_plaintext: bool,
     /// Its pages travel over RDMA, and not TCP.
     #[n(7)]
     pub is_rdma: bool,
-    /// It takes [`crate::Call::Locate`] and [`crate::Call::Record`].
-    #[n(12)]
-    pub has_directory: Option<bool>,
-    /// It takes [`crate::Prefill::omitted_tokens`].
-    #[n(16)]
-    pub asks_for_tokens: Option<bool>,
-    /// If it is elastic, it takes a [`crate::Call::Prefill`] whose destination is itself.
-    #[n(25)]
-    pub sends_to_itself: Option<bool>,
-    /// It takes [`crate::Call::PullEarly`].
-    #[n(80)]
-    pub pulls_early: Option<bool>,
     /// It takes [`crate::Call::HandOff`], and pulls for a [`crate::Reserve`] of no tokens.
     #[n(81)]
-    pub hands_off: Option<bool>,
+    pub hands_off: bool,
     /// Its engine's costs are only estimates, and so is its word that an attempt is making progress.
     #[n(82)]
-    pub is_measured: Option<bool>,
-    /// It takes [`crate::Call::DialNic`], and so needs no sample to prove a path.
+    pub is_measured: bool,
+    /// It cannot [dial a NIC](crate::Call::DialNic), so only a page that has crossed proves a path.
     #[n(83)]
-    pub dials_nics: Option<bool>,
-}
-
-impl Capabilities {
-    pub fn needs_samples(self) -> bool {
-        self.pulls && self.dials_nics != Some(true)
-    }
-
-    pub fn is_measured(self) -> bool {
-        self.is_measured == Some(true)
-    }
-
-    /// Whether a running stream can leave it with its pages.
-    pub fn moves_streams(self) -> bool {
-        self.migrates || self.hands_off == Some(true)
-    }
+    pub needs_samples: bool,
+    /// Its streams need no token ids, so a [`crate::Call::Pull`] has none.
+    #[n(84)]
+    pub reads_only_pages: bool,
 }

@@ -9,8 +9,8 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AdapterDigest, Attachments, AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Class,
-    NodeId, RequestKey, Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
+    Account, AdapterDigest, Attachments, AttemptId, BlockHash, BodyDigest, Class, NodeId,
+    RequestKey, Sampling, StreamId, Tenant, TokenId, Weight, packed, text,
 };
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -27,15 +27,12 @@ pub struct Reserve {
     pub key: RequestKey,
     #[n(4)]
     pub body: BodyDigest,
-    /// The worker that will write the pages.
-    #[n(6)]
-    pub source: NodeId,
     #[n(7)]
     pub tokens: u32,
     #[serde(with = "packed")]
     #[cbor(n(8), with = "packed")]
     pub blocks: Vec<BlockHash>,
-    /// Zero for the pre-copy of a stream that is still stepping on `source`: see [`crate::Reply::Copied`].
+    /// Zero for the pre-copy of a stream that is still stepping elsewhere: see [`crate::Reply::Copied`].
     #[n(9)]
     pub max_tokens: u32,
     #[n(10)]
@@ -49,12 +46,9 @@ pub struct Reserve {
     pub class: Option<Class>,
     #[n(46)]
     pub weight: Option<Weight>,
-    /// `source` is this worker. Its prompt hands over all pages but the last, and the ticket is for that one.
+    /// This worker computes its prompt too. That shares all pages but the last, and the ticket is for that one.
     #[n(47)]
     pub is_own_source: Option<bool>,
-    /// How much longer than [`crate::QUEUE_WAIT_MAX`] its objective lets its prompt wait.
-    #[n(48)]
-    pub extra_wait: Option<Duration>,
 }
 
 impl Reserve {
@@ -74,7 +68,7 @@ pub struct Standing {
     pub pool_tokens: u64,
 }
 
-/// Compute a sequence's pages, and send them under a ticket.
+/// Compute a sequence's pages, and stage them for its decode to pull.
 #[derive(Clone, Debug, Encode, Decode, Deserialize)]
 pub struct Prefill {
     #[n(0)]
@@ -122,10 +116,6 @@ pub struct Prefill {
     /// Its stream has lost its worker in mid-answer, so other streams are to be slowed for it.
     #[n(60)]
     pub is_urgent: Option<bool>,
-    /// So many of the sequence's first tokens are left out of `tokens`, since their pages are probably
-    /// cached. If they are not, the worker says [`crate::Reply::NeedsTokens`].
-    #[n(16)]
-    pub omitted_tokens: Option<u32>,
     #[n(31)]
     pub limit: Option<FirstTokenLimit>,
     #[n(90)]
@@ -139,16 +129,6 @@ impl Prefill {
 
     pub fn account(&self) -> Account {
         Account::received(self.tenant, self.class, self.weight)
-    }
-
-    /// The place in the sequence of the first of `tokens`.
-    pub fn first_token(&self) -> usize {
-        self.omitted_tokens.unwrap_or(0) as usize
-    }
-
-    /// Of the whole sequence.
-    pub fn length(&self) -> usize {
-        self.first_token() + self.tokens.len()
     }
 }
 
@@ -170,26 +150,6 @@ pub struct FirstTokenLimit {
     pub may_wait: Option<Duration>,
 }
 
-/// Send the pages of a stream's first `tokens` under a ticket. If it is running, it goes on.
-/// If they are gone, the reply is [`crate::Refusal::Gone`].
-#[derive(Clone, Debug, Encode, Decode, Deserialize)]
-pub struct Migrate {
-    #[n(0)]
-    pub attempt: AttemptId,
-    /// The attempt that has the pages.
-    #[n(1)]
-    pub from: AttemptId,
-    #[n(2)]
-    pub urgency: Urgency,
-    #[n(3)]
-    pub tokens: u32,
-    #[serde(with = "packed")]
-    #[cbor(n(4), with = "packed")]
-    pub blocks: Vec<BlockHash>,
-    #[n(5)]
-    pub destination: Destination,
-}
-
 /// The start of a stream, whose pages are to go to another worker.
 #[derive(Clone, Debug, Encode, Decode, Deserialize)]
 pub struct Sequence {
@@ -203,7 +163,7 @@ pub struct Sequence {
     pub urgency: Urgency,
 }
 
-/// Where the pages of a [`Migrate`] stand on the sender's link.
+/// Where the pages of a [`Sequence`] stand on the sender's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
 pub enum Urgency {
     /// Last. The stream could stay where it is, so a sender whose link is short may refuse.
@@ -260,12 +220,6 @@ impl Destination {
     pub fn nowhere() -> Self {
         let ticket = Ticket { incarnation: Incarnation(0), key: Key([0; 16]), pages: Vec::new() };
         Self { nic: "".into(), epoch: Epoch(0), ticket, held_pages: 0 }
-    }
-
-    /// Whether it has a page for each block of such a sequence that is not held, and at least one.
-    pub fn is_for(&self, tokens: usize, blocks: &[BlockHash]) -> bool {
-        let (held, wanted) = (self.held_pages as usize, self.ticket.pages.len());
-        blocks.len() == tokens.div_ceil(BLOCK_TOKENS) && wanted > 0 && held + wanted == blocks.len()
     }
 }
 

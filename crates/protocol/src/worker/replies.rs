@@ -33,8 +33,7 @@ pub enum Reply {
     #[n(70)]
     Present(#[n(0)] Vec<NodeId>),
 
-    /// To a [`crate::Reserve`]: pages are set aside, and the NIC takes writes to them. To a [`crate::Prefill`]:
-    /// likewise, for a prefix that it wants to fetch first.
+    /// To a [`crate::Reserve`]: the stream has a place.
     #[n(4)]
     Granted {
         #[n(0)]
@@ -42,27 +41,17 @@ pub enum Reply {
         #[n(1)]
         destination: Destination,
     },
-    /// To a [`crate::Prefill`] or a [`crate::Migrate`]: the pages will be sent. To a
-    /// [`crate::Call::SendPages`] under a promise: they all exist now.
+    /// To a [`crate::Prefill`]: the pages will be staged. To a [`crate::Call::SendPages`] under a promise:
+    /// they all exist now.
     #[n(5)]
     Accepted {
         #[n(0)]
         attempt: AttemptId,
-        /// From a real engine's worker it is an estimate, which [`Reply::Staged`] replaces.
+        /// It is an estimate, which [`Reply::Staged`] replaces.
         #[n(1)]
         cached_tokens: u32,
     },
-    /// To a [`crate::Prefill`] that has been admitted: these of its omitted tokens have no cached pages.
-    #[n(30)]
-    NeedsTokens {
-        #[n(0)]
-        attempt: AttemptId,
-        #[n(1)]
-        start: u32,
-        #[n(2)]
-        end: u32,
-    },
-    /// The last page has left, this long after it was both ready and due.
+    /// To a [`crate::Call::SendPages`]: the last page has left, this long after it was both ready and due.
     #[n(6)]
     Sent {
         #[n(0)]
@@ -70,7 +59,7 @@ pub enum Reply {
         #[n(1)]
         late_by: Duration,
     },
-    /// In place of [`Reply::Sent`]: the pages exist, and decode can [`crate::Call::Pull`] them by `handle`.
+    /// To a [`crate::Prefill`]: the pages exist, and decode can [`crate::Call::Pull`] them by `handle`.
     #[n(7)]
     Staged {
         #[n(0)]
@@ -272,7 +261,7 @@ pub enum Refusal {
     /// It would not fit in an empty pool.
     #[n(5)]
     TooLarge,
-    /// The pages to [`crate::Migrate`] are no longer here.
+    /// The pages that were asked for are no longer here.
     #[n(6)]
     Gone,
     /// The pages are its due, but prompts have them until they end. It should ask again.

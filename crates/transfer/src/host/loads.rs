@@ -9,14 +9,12 @@ use std::time::Duration;
 use baton_pool::{Live, Page, Pin, Pool};
 use baton_protocol::{BlockHash, Failure};
 use baton_transport::Memory;
-use baton_transport::send::TransferId;
 
 use super::channel::{Channel, Move};
 use super::store::Store;
 use crate::cache::{BrokenSeal, Cache};
-use crate::incoming::{Arrived, Expected};
+use crate::incoming::Arrived;
 use crate::outbox::{Outbox, Owner};
-use crate::outgoing::Outgoing;
 
 /// Consecutive blocks that this machine has. Nothing pins them, so it must be used at once.
 #[derive(Default)]
@@ -35,7 +33,7 @@ impl Found {
     }
 
     /// Whoever takes pages from the pool meanwhile holds these pins, or it might evict what was found.
-    pub fn pin_those_in_pool(&self, cache: &mut Cache<impl Memory>) -> Live {
+    fn pin_those_in_pool(&self, cache: &mut Cache<impl Memory>) -> Live {
         let in_pool = self.0.iter().filter_map(|location| match *location {
             Location::Pool(page) => Some(page),
             Location::Host(_) => None,
@@ -55,20 +53,15 @@ pub(super) struct Loads {
     pub(super) loads: VecDeque<Load>,
 }
 
-/// From a request's admission until all of the pages that it expects are in the pool.
 pub(super) struct Load {
     owner: Owner,
-    /// The position of its first page in the request's sequence.
-    first: usize,
     /// A page of the pool for each block that was found.
     pub(super) pins: Live,
     /// Those that no move has taken yet, in order.
     pub(super) waiting: VecDeque<Wanted>,
     /// While the move under way is its own: which of `pins` is that move's first.
     moving_from: Option<usize>,
-    pub(super) rest: Rest,
-    /// A transfer that passes its pages on, and which of `pins` that needs next.
-    forward: Option<(TransferId, usize)>,
+    pub(super) has_failed: bool,
     since: Duration,
     told_at: Duration,
 }
@@ -80,14 +73,6 @@ pub(super) struct Wanted {
     place: Pin,
 }
 
-/// The pages that follow those of a load, and come under a ticket.
-pub(super) enum Rest {
-    Awaited,
-    Arrived(Live),
-    /// The request cannot have all of its pages, from here or from there.
-    Failed(Failure),
-}
-
 impl Load {
     /// How many of its pages, from the first on, have been checked.
     fn pages_ready(&self) -> usize {
@@ -96,19 +81,12 @@ impl Load {
     }
 
     fn has_ended(&self) -> bool {
-        match self.rest {
-            Rest::Awaited => false,
-            Rest::Arrived(_) => self.pages_ready() == self.pins.pages().len(),
-            Rest::Failed(_) => true,
-        }
+        self.has_failed || self.pages_ready() == self.pins.pages().len()
     }
 
-    fn fail(&mut self, failure: Failure, store: &mut Store, pool: &mut Pool) {
-        self.forward = None;
+    fn fail(&mut self, store: &mut Store, pool: &mut Pool) {
+        self.has_failed = true;
         self.waiting.drain(..).rev().for_each(|it| store.pool.unpin(it.place));
-        if let Rest::Arrived(pins) = std::mem::replace(&mut self.rest, Rest::Failed(failure)) {
-            pool.release(pins);
-        }
         pool.release(std::mem::take(&mut self.pins));
     }
 }
@@ -118,21 +96,19 @@ impl Loads {
         Self { channel, loads: VecDeque::new() }
     }
 
-    /// Takes a page of the pool for each block that was found. They follow those that are held.
+    /// Takes a page of the pool for each block that was found.
     pub(super) fn begin(
         &mut self,
         now: Duration,
-        expected: &Expected,
-        found: Found,
+        owner: Owner,
+        (blocks, found): (&[BlockHash], Found),
         store: &mut Store,
         cache: &mut Cache<impl Memory>,
     ) {
         let (guard, Found(found)) = (found.pin_those_in_pool(cache), found);
-        let (first, mut pins) = (expected.held_pages, Live::with_capacity(found.len()));
+        let mut pins = Live::with_capacity(found.len());
         let mut waiting = VecDeque::with_capacity(found.len());
-        for (position, (&location, &block)) in
-            found.iter().zip(&expected.blocks[first..]).enumerate()
-        {
+        for (position, (&location, &block)) in found.iter().zip(blocks).enumerate() {
             match location {
                 Location::Pool(page) => assert!(cache.pool.pin(&mut pins, page), "it is pinned"),
                 Location::Host(place) => {
@@ -142,23 +118,20 @@ impl Loads {
             }
         }
         cache.pool.release(guard);
-        let is_whole = first + found.len() == expected.blocks.len();
         self.loads.push_back(Load {
-            owner: expected.owner,
-            first,
+            owner,
             pins,
             waiting,
             moving_from: None,
-            rest: if is_whole { Rest::Arrived(Live::default()) } else { Rest::Awaited },
-            forward: None,
+            has_failed: false,
             since: now,
             told_at: now,
         });
     }
 
-    /// How many pages no move has taken yet, counting no more than `each_max` of any one load.
-    pub(super) fn backlog(&self, each_max: usize) -> usize {
-        self.loads.iter().map(|load| load.waiting.len().min(each_max)).sum()
+    /// How many pages no move has taken yet.
+    pub(super) fn backlog(&self) -> usize {
+        self.loads.iter().map(|load| load.waiting.len()).sum()
     }
 
     /// The owner of a load that has yet to bring that block.
@@ -174,12 +147,6 @@ impl Loads {
     /// How many pages the owner's load has, checked or not.
     pub(super) fn pages_of(&self, owner: Owner) -> usize {
         self.loads.iter().find(|it| it.owner == owner).map_or(0, |it| it.pins.pages().len())
-    }
-
-    pub(super) fn forward(&mut self, owner: Owner, id: TransferId, from: usize) {
-        if let Some(load) = self.loads.iter_mut().find(|it| it.owner == owner) {
-            load.forward = Some((id, from.saturating_sub(load.first)));
-        }
     }
 
     /// Ends the move whose time has come, and starts the next.
@@ -235,60 +202,16 @@ impl Loads {
         if let Some(load) = self.loads.iter_mut().rfind(|it| it.moving_from.is_some()) {
             load.moving_from = None;
             if verdict.is_err() {
-                load.fail(Failure::Preempted, store, &mut cache.pool);
+                load.fail(store, &mut cache.pool);
             }
         }
     }
 
-    /// Hands the sender the pages that have been checked since the last call.
-    pub(super) fn send_ready(
-        &mut self,
-        now: Duration,
-        cache: &mut Cache<impl Memory>,
-        outgoing: &mut Outgoing,
-        outbox: &mut Outbox,
-    ) {
-        for load in &mut self.loads {
-            let ready = load.pages_ready();
-            if let Some((id, next)) = load.forward.filter(|&(_, next)| next < ready) {
-                let pins = cache.share(&load.pins.pages()[next..ready]);
-                outgoing.send(now, id, pins, &mut cache.pool, outbox);
-                load.forward = Some((id, ready));
-            }
-        }
-    }
-
-    /// Adds a ticket's outcome to the load that waits for it. Returns it if there is none.
-    pub(super) fn join(
-        &mut self,
-        arrived: Arrived,
-        store: &mut Store,
-        pool: &mut Pool,
-    ) -> Option<Arrived> {
-        let Some(load) = self.loads.iter_mut().find(|it| it.owner == arrived.owner) else {
-            return Some(arrived);
-        };
-        match (arrived.pages, &load.rest) {
-            (Ok(pins), Rest::Awaited) => load.rest = Rest::Arrived(pins),
-            (Ok(pins), _) => pool.release(pins),
-            (Err(failure), _) => load.fail(failure, store, pool),
-        }
-        None
-    }
-
-    /// Takes a load that has failed, or has all of its pages and its ticket's.
+    /// Takes a load that has failed, or has all of its pages.
     pub(super) fn take_ended(&mut self) -> Option<Arrived> {
         let place = self.loads.iter().position(Load::has_ended)?;
-        let Load { owner, mut pins, rest, .. } = self.loads.remove(place)?;
-        let pages = match rest {
-            Rest::Awaited => unreachable!("it has ended"),
-            Rest::Failed(failure) => Err(failure),
-            Rest::Arrived(rest) => {
-                pins.append(rest);
-                Ok(pins)
-            }
-        };
-        Some(Arrived { owner, pages })
+        let Load { owner, pins, has_failed, .. } = self.loads.remove(place)?;
+        Some(Arrived { owner, pages: if has_failed { Err(Failure::Preempted) } else { Ok(pins) } })
     }
 
     /// Safe at any moment: a move has pins of its own.
@@ -299,7 +222,7 @@ impl Loads {
         pool: &mut Pool,
     ) {
         for load in self.loads.iter_mut().filter(|it| is_cancelled(it.owner)) {
-            load.fail(Failure::Preempted, store, pool);
+            load.fail(store, pool);
         }
         self.loads.retain(|load| !is_cancelled(load.owner));
     }

@@ -91,7 +91,8 @@ impl Lender {
             prefill.find_pages(now, &order, (decode.space(), others), decode.blocks())?;
             return prefill.accept(now, owner, order, outbox);
         }
-        let victims = decode.victims_for(owner, class, order.length()).ok_or(Refusal::NoRoom)?;
+        let victims =
+            decode.victims_for(owner, class, order.tokens.len()).ok_or(Refusal::NoRoom)?;
         prefill.accept(now, owner, order, outbox).map(|()| decode.preempt(now, &victims, outbox))
     }
 

@@ -193,6 +193,8 @@ pub enum Event {
     Failed,
     /// More of a stream's pages have come. An engine that is not [measured](super::Engine::is_measured) says so.
     Arriving,
+    /// The pages of a stream for no tokens have come. An engine may make one token instead, which is dropped.
+    Copied,
     /// A page has failed its check, so the job is over.
     #[serde(skip)]
     Broken(Failure),

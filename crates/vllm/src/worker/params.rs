@@ -55,7 +55,7 @@ impl Request {
                 attach(&mut body, sampling.attachments.as_deref())?;
                 let written = body.get("sampling_params").map_or("{}", |it| it.get());
                 params = serde_json::from_str(written)?;
-                set(&mut params, "max_tokens", max_tokens)?;
+                set(&mut params, "max_tokens", max_tokens.max(&1))?;
                 let clients = params.get("seed").and_then(|it| it.get().parse().ok());
                 set(&mut params, "seed", &seed(clients, sampling, *logged))?;
                 if let Some(min) = params.get("min_tokens").and_then(|it| it.get().parse().ok()) {

@@ -431,6 +431,7 @@ mod tests {
             page_bytes: None,
             is_measured: true,
             cuts_anywhere: false,
+            reads_only_pages: false,
             weights: None,
             may_overrun: true,
             is_plaintext: false,

@@ -59,7 +59,7 @@ const COPIES_MAX: u64 = 8;
 pub struct Fault {
     pub at: Duration,
     pub kind: FaultKind,
-    /// A freeze goes on past its time until this has happened.
+    /// A freeze or a hold goes on past its time until this has happened.
     pub until: Option<Awaited>,
 }
 
@@ -98,6 +98,8 @@ pub enum FaultKind {
         mbit_per_s: u32,
         lasts: Duration,
     },
+    /// Other workers' asks for this one's pages wait on their way, and it is late to hear of their deaths.
+    HoldAsks(Victim),
     /// From then on, all the workers and their NICs share one core.
     OneCore,
     /// Of the core that the first gateway has.
@@ -197,6 +199,7 @@ impl Injected {
             FaultKind::KillBusier(_) => unreachable!("it is recorded as a stop"),
             FaultKind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
             FaultKind::SlowLinks { mbit_per_s, .. } => format!("{mbit_per_s} Mbit/s"),
+            FaultKind::HoldAsks(victim) => format!("hold asks to {}", victim.node_name()),
             FaultKind::TakeHalfOfCore { .. } => "starve gateway-0".into(),
             FaultKind::Zone { failure, .. } => format!("zone {}", name_of(failure)),
             FaultKind::Table(fault) => fault.label(),
@@ -312,6 +315,17 @@ impl Fault {
             }
             FaultKind::SlowLinks { only, mbit_per_s, lasts } => {
                 count("waits", slow_links(relays.context("no relays")?, only, mbit_per_s, lasts))
+            }
+            FaultKind::HoldAsks(victim) => {
+                let (relays, earlier) =
+                    (relays.context("no relays")?, fleet.nodes_of(Role::Decode)?);
+                relays.hold_asks(Some((
+                    node(victim)?.address.parse()?,
+                    earlier.iter().map(|it| it.pid).collect(),
+                )));
+                wait_until(|| self.until.is_none_or(|it| it.has_happened(fleet, &earlier)));
+                relays.hold_asks(None);
+                now
             }
             FaultKind::TakeHalfOfCore { lasts } => {
                 subject.lone_core.context("no lone core")?.take_half(lasts)?

@@ -71,6 +71,8 @@ pub enum Expect {
     OutdatedWrites,
     /// A gateway moved a stream to other workers.
     MovedStreams,
+    /// A transfer broke under a request that still wanted it. Its sidecar tries again by itself.
+    BrokenTransfers,
     /// A client retried, or sent a duplicate.
     FurtherConnections,
     /// A stream stopped for a second or more.
@@ -135,7 +137,12 @@ pub enum Expect {
 impl Script {
     pub fn needs_relays(&self) -> bool {
         let mut kinds = self.faults.iter().map(|fault| &fault.kind);
-        kinds.any(|kind| matches!(kind, FaultKind::FlipBits { .. } | FaultKind::SlowLinks { .. }))
+        kinds.any(|kind| {
+            matches!(
+                kind,
+                FaultKind::FlipBits { .. } | FaultKind::SlowLinks { .. } | FaultKind::HoldAsks(_)
+            )
+        })
     }
 
     pub fn zone_failure(&self) -> Option<ZoneFailure> {
@@ -338,6 +345,14 @@ impl ScriptBuilder {
     pub fn freeze_until(&mut self, at: Duration, victim: Victim, least: Duration, until: Awaited) {
         let kind = FaultKind::Stop { victim, how: Stop::Freeze(least), aimed: false };
         self.script.faults.push(Fault { at, kind, until: Some(until) });
+    }
+
+    pub fn hold_asks_until(&mut self, at: Duration, victim: Victim, until: Awaited) {
+        self.script.faults.push(Fault {
+            at,
+            kind: FaultKind::HoldAsks(victim),
+            until: Some(until),
+        });
     }
 
     pub fn stop_mid_transfer(&mut self, at: Duration, victim: Victim, how: Stop) {

@@ -1,4 +1,4 @@
-//! A TCP relay on every link of a fleet, which can flip bits in what it carries, or slow its pages.
+//! A TCP relay on every link of a fleet, which can flip bits in what it carries, slow its pages, or hold up asks for them.
 //!
 //! The nodes know nothing of it. They listen on 127.0.0.1 and advertise another loopback address,
 //! where the relays listen at the same ports.
@@ -47,6 +47,15 @@ const TURN_BYTES: usize = 64 << 10;
 /// A relay that held megabytes would hide a slow link from its sender.
 const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 
+/// A handshake or a hello is shorter than this, and an ask for pages is longer.
+const ASK_BYTES_MIN: usize = 128;
+
+/// A link whose asks were held stays open so long after its dialler has gone, as if that had lost power.
+const LINGER: Duration = Duration::from_secs(3);
+
+/// The address of a worker, and the processes whose asks to it are being held.
+type Hold = Arc<Mutex<Option<(SocketAddr, Vec<u32>)>>>;
+
 /// Named for the end that listens. Gateways dial the first four, and prefill dials a NIC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkKind {
@@ -87,6 +96,7 @@ pub struct Flips {
 pub struct Relays {
     flippers: [Arc<Mutex<Flipper>>; LinkKind::ALL.len()],
     throttles: Arc<[Throttle]>,
+    hold: Hold,
     _runtime: Runtime,
 }
 
@@ -96,6 +106,7 @@ struct Relay {
     target: SocketAddr,
     flipper: Arc<Mutex<Flipper>>,
     throttles: Arc<[Throttle]>,
+    hold: Hold,
     /// If the target is a NIC, its worker's place in `throttles`.
     receiver: Option<usize>,
 }
@@ -125,6 +136,7 @@ impl Relays {
         let nodes = fleet.nodes()?;
         let workers = nodes.iter().filter(|node| node.nic_address.is_some());
         let throttles = Arc::from_iter(workers.map(|it| Throttle::new(it.name.clone(), it.pid)));
+        let hold = Hold::default();
         let relay = |kind: LinkKind, address: &str, receiver| {
             let (target, socket) = (address.parse::<SocketAddr>()?, TcpSocket::new_v4()?);
             socket.set_reuseaddr(true)?;
@@ -133,7 +145,10 @@ impl Relays {
             let listener = runtime.block_on(async { socket.listen(1024) })?;
             let address = listener.local_addr()?;
             let (flipper, throttles) = (flippers[kind as usize].clone(), throttles.clone());
-            runtime.spawn(serve(listener, Relay { target, flipper, throttles, receiver }));
+            runtime.spawn(serve(
+                listener,
+                Relay { target, flipper, throttles, hold: hold.clone(), receiver },
+            ));
             anyhow::Ok(address)
         };
         let mut members = Vec::new();
@@ -152,12 +167,17 @@ impl Relays {
         }
         fs::write(fleet.state_dir().join("members.json"), json!(members).to_string())?;
         restart_gateways(&fleet)?;
-        Ok((fleet, Self { flippers, throttles, _runtime: runtime }))
+        Ok((fleet, Self { flippers, throttles, hold, _runtime: runtime }))
     }
 
     /// Starts or stops flipping bits on that kind of link.
     pub fn set_flipping(&self, kind: LinkKind, is_on: bool) {
         self.flippers[kind as usize].lock().is_on = is_on;
+    }
+
+    /// Holds up what those processes ask of the worker at that address, until the next call.
+    pub fn hold_asks(&self, hold: Option<(SocketAddr, Vec<u32>)>) {
+        *self.hold.lock() = hold;
     }
 
     /// The link of each worker, with its name.
@@ -226,10 +246,9 @@ async fn serve(listener: TcpListener, relay: Relay) {
 
 /// When either end closes, so does the other.
 async fn connect(mut dialler: TcpStream, relay: Relay) -> io::Result<()> {
-    let Relay { target, flipper, throttles, receiver } = relay;
-    let mut path = Vec::new();
+    let Relay { target, flipper, throttles, hold, receiver } = relay;
+    let (mut path, from, to) = (Vec::new(), dialler.peer_addr()?, dialler.local_addr()?);
     if let Some(receiver) = receiver {
-        let (from, to) = (dialler.peer_addr()?, dialler.local_addr()?);
         let pids = Vec::from_iter(throttles.iter().map(|it| it.pid));
         let sender = spawn_blocking(move || throttle::dialler(from, to, &pids)).await?;
         path.extend(sender.map(|sender| (&throttles[sender], Direction::Out)));
@@ -240,16 +259,25 @@ async fn connect(mut dialler: TcpStream, relay: Relay) -> io::Result<()> {
     listener.set_nodelay(true)?;
     let ((from_dialler, to_dialler), (from_listener, to_listener)) =
         (dialler.split(), listener.split());
-    tokio::select! {
-        ended = carry(from_dialler, to_listener, &path, &flipper, |it| &mut it.from_dialler) => ended,
-        ended = carry(from_listener, to_dialler, &[], &flipper, |it| &mut it.from_listener) => ended,
-    }
+    let mut was_held = false;
+    let is_held = |bytes: usize| {
+        let hold = hold.lock();
+        let hold = hold.as_ref().filter(|it| it.0 == target && bytes >= ASK_BYTES_MIN);
+        was_held = was_held || hold.is_some_and(|it| throttle::dialler(from, to, &it.1).is_some());
+        was_held && hold.is_some()
+    };
+    let ended = tokio::select! {
+        ended = carry((from_dialler, to_listener), &path, is_held, &flipper, |it| &mut it.from_dialler) => ended,
+        ended = carry((from_listener, to_dialler), &[], |_| false, &flipper, |it| &mut it.from_listener) => ended,
+    };
+    tokio::time::sleep(LINGER * u32::from(was_held)).await;
+    ended
 }
 
 async fn carry(
-    mut from: ReadHalf<'_>,
-    mut to: WriteHalf<'_>,
+    (mut from, mut to): (ReadHalf<'_>, WriteHalf<'_>),
     path: &[(&Throttle, Direction)],
+    mut is_held: impl FnMut(usize) -> bool,
     flipper: &Mutex<Flipper>,
     counter: fn(&mut Flips) -> &mut u64,
 ) -> io::Result<()> {
@@ -267,6 +295,9 @@ async fn carry(
             path.iter().map(|(link, direction)| link.offer(*direction, bytes.len())).max();
         if let Some(crossed) = crossed.filter(|&crossed| crossed > Instant::now()) {
             sleep_until(crossed.into()).await;
+        }
+        while is_held(bytes.len()) {
+            tokio::time::sleep(POLL).await;
         }
         to.write_all(&bytes).await?;
         bytes.clear();

@@ -61,7 +61,7 @@ impl Clients {
 
     pub(crate) fn transfer_begins(&mut self, order: &Prefill, network: &mut Network) {
         if let Some(Aim { request, delay }) =
-            self.aiming.remove(&PromptHash::of(order.length(), &order.tokens))
+            self.aiming.remove(&PromptHash::of(order.tokens.len(), &order.tokens))
         {
             network.agenda.after(delay, Act::Cancel(request));
         }

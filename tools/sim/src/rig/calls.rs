@@ -6,7 +6,7 @@ use baton_model::pages_for;
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_protocol::table::StreamId;
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, NodeId, Prefill, Priority, RequestKey, Reserve,
+    AttemptId, BlockHash, BodyDigest, Destination, Prefill, Priority, RequestKey, Reserve,
     Sampling, Tenant, TokenId,
 };
 use baton_transport::verbs::Epoch;
@@ -28,9 +28,7 @@ pub fn reservation(
         standing: None,
         class: None,
         weight: None,
-        source: NodeId(1),
         is_own_source: None,
-        extra_wait: None,
         tokens: tokens as u32,
         blocks,
         max_tokens: 1,
@@ -42,10 +40,9 @@ pub fn blocks_of(tokens: &[TokenId]) -> Vec<BlockHash> {
     BlockHash([0; 16]).chain(tokens).collect()
 }
 
-/// Has a prompt computed, and sent to [`destination`].
+/// Has a prompt computed and staged.
 pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
     Prefill {
-        omitted_tokens: None,
         limit: None,
         may_fetch_from: None,
         is_spare: None,
@@ -64,7 +61,7 @@ pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
         due_in: Duration::from_millis(650),
         tokens: tokens.to_vec(),
         blocks: blocks_of(tokens),
-        destination: destination(tokens.len()),
+        destination: Destination::nowhere(),
     }
 }
 

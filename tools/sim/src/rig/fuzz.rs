@@ -106,6 +106,7 @@ enum Step {
     Restart { prefill: bool },
     KillNic,
     Lie(Box<Lie>),
+    BreakPeerLinks,
 }
 
 /// What no node of a healthy fleet would say.
@@ -121,7 +122,7 @@ enum Lie {
     },
 }
 
-const LANES: [Lane; 9] = [
+const LANES: [Lane; 11] = [
     Lane::Writes,
     Lane::Socket,
     Lane::Commands,
@@ -131,6 +132,8 @@ const LANES: [Lane; 9] = [
     Lane::To(Role::Decode),
     Lane::From(Role::Prefill),
     Lane::From(Role::Decode),
+    Lane::Asks,
+    Lane::Answers,
 ];
 
 const STEPS_MAX: usize = 64;
@@ -190,6 +193,7 @@ fn play(rig: &mut Rig, step: Step) {
         Step::BreakLink(role) => rig.break_link(role),
         Step::Restart { prefill: true } => rig.restart(Role::Prefill),
         Step::Restart { prefill: false } => rig.restart(Role::Decode),
+        Step::BreakPeerLinks => rig.break_peer_links(),
         Step::KillNic => rig.send([Message::NicExit]),
         Step::Lie(lie) => _ = tell(rig, *lie),
     }
@@ -207,7 +211,7 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
                     *bytes.get_mut(usize::from(offset))? ^= change;
                     Message::Packet(outlet, bytes)
                 }
-                reply @ Message::Reply(..) => reply,
+                it @ (Message::Reply(..) | Message::Ask(_, _, Some(_)) | Message::Answer(..)) => it,
                 _ => return None,
             }
         }

@@ -11,7 +11,6 @@ mod lanes;
 mod lone;
 mod solo;
 
-pub use crate::either::IS_ONE;
 pub use crate::memory::CheckedMemory;
 pub use crate::nodes::{Machine, gateway_with, member, table_client, worker_settings};
 pub use calls::{blocks_of, destination, order, reservation};

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use baton_fake::{Action, read_handle};
 use baton_model::{PAGE_TOKENS, Profile, pages_for};
+use baton_pool::Key;
 use baton_protocol::{
-    AttemptId, BlockHash, Call, CallerId, Refusal, Reply, Reserve, Role, TokenId,
+    AttemptId, BlockHash, Call, CallerId, Promise, Refusal, Reply, Reserve, Role, TokenId,
 };
 use baton_transfer::{Action as Transfer, Sabotage};
 use baton_transport::verbs::{Command, Epoch, Event};
@@ -16,7 +17,6 @@ use baton_transport::{Memory, send};
 use rustc_hash::FxHashMap;
 
 use super::{destination, order};
-use crate::either::IS_ONE;
 use crate::nodes::Machine;
 
 /// The sidecar at the other end.
@@ -36,7 +36,7 @@ pub struct Solo {
     /// The stream that was last given a handle.
     pulling: Option<AttemptId>,
     /// What the worker's own sidecar says of itself, which is what it wants to hear of another.
-    welcome: Option<Reply>,
+    pub welcome: Option<Reply>,
 }
 
 impl Solo {
@@ -82,17 +82,9 @@ impl Solo {
             self.far_pages.entry(name).or_default().clone_from(page);
         }
         self.pulling = Some(attempt);
-        if !*IS_ONE {
-            self.machine.worker.call(self.now, caller, Call::Reserve(reserve));
-            return self.settle_with(sealed);
-        }
         let (prompt, log, handle) = (Vec::new(), Vec::new(), "0 far".into());
         let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: false };
         self.call(caller, Call::Reserve(reserve)).or_else(|| self.call(caller, pull))
-    }
-
-    pub fn settle(&mut self) -> Option<Refusal> {
-        self.settle_with(&[])
     }
 
     /// Runs jobs as they come, and wakes the worker when it asks.
@@ -137,7 +129,7 @@ impl Solo {
         tokens
     }
 
-    fn settle_with(&mut self, sealed: &[Vec<u8>]) -> Option<Refusal> {
+    pub fn settle(&mut self) -> Option<Refusal> {
         let (now, mut refused) = (self.now, None);
         while let Some(action) = self.machine.worker.poll_action() {
             let Machine { worker, memory, jobs, .. } = &mut self.machine;
@@ -156,12 +148,6 @@ impl Solo {
                     self.pages_pulled
                         .extend(self.pulling.take().map(|it| (it, ticket.pages.len())));
                     worker.nic_event(now, Event::Bound { key, epoch: Epoch::NONE });
-                    if !*IS_ONE {
-                        for (&page, bytes) in ticket.pages.iter().rev().zip(sealed.iter().rev()) {
-                            memory.for_nic().write(page, 0, bytes);
-                        }
-                        worker.nic_event(now, Event::Closed { key, complete: true });
-                    }
                 }
                 Action::Transfer(_) => unreachable!("no ticket stays open"),
                 Action::Call(peer, Call::HelloFromSidecar) => {
@@ -180,16 +166,21 @@ impl Solo {
         refused
     }
 
+    /// The other end asks for those pages, under a ticket whose key is the attempt's number.
+    pub fn ask(&mut self, attempt: AttemptId, blocks: Vec<BlockHash>, promise: Option<Promise>) {
+        let mut destination = destination(blocks.len() * PAGE_TOKENS);
+        destination.ticket.key = Key(u128::from(attempt.0).to_le_bytes());
+        let ask = Call::SendPages { attempt, blocks, destination, promise };
+        self.machine.worker.call(self.now, PEER, ask);
+    }
+
     fn hear(&mut self, reply: Reply) {
         if let Reply::Staging { attempt, handle, .. }
         | Reply::Staged { attempt, handle, .. }
         | Reply::HandedOff { attempt, handle } = &reply
             && let Some(blocks) = self.wanted.remove(attempt)
         {
-            let (attempt, promise) = (*attempt, read_handle(handle).map(|it| it.0));
-            let destination = destination(blocks.len() * PAGE_TOKENS);
-            let ask = Call::SendPages { attempt, blocks, destination, promise };
-            self.machine.worker.call(self.now, PEER, ask);
+            self.ask(*attempt, blocks, read_handle(handle).map(|it| it.0));
         }
         self.replies.push(reply);
     }

@@ -17,10 +17,10 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use baton_fake::Sabotage;
 use baton_lab::traffic::{CancelBy, Class, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_transport::{FaultKind, FenceKind};
-use baton_worker::Sabotage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 #[cfg(test)]

@@ -3,12 +3,11 @@
 use std::mem;
 use std::time::Duration;
 
-use baton_fake::Action;
+use baton_fake::{Action, Settings, sealed_bytes};
 use baton_protocol::Reply;
 use baton_transfer::Action as Transfer;
 use baton_transport::send::{self, ConnectionId};
 use baton_transport::{FaultyNic, FenceKind};
-use baton_worker::{Settings, sealed_bytes};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -54,7 +53,7 @@ struct Writer {
 impl WorkerShell {
     pub(crate) fn new(
         me: ProcessId,
-        (settings, address): (Settings, std::sync::Arc<str>),
+        settings: Settings,
         setup: &Setup,
         network: &mut Network,
     ) -> Self {
@@ -62,7 +61,7 @@ impl WorkerShell {
         let memory = CheckedMemory::new(setup.pages(me), sealed_bytes(settings.layout), true);
         let memory = memory.with_padding(padding_bytes);
         Self {
-            machine: Machine::on(settings, address, memory, burst_bytes, network.random.random())
+            machine: Machine::on(settings, memory, burst_bytes, network.random.random())
                 .with_host_pages(setup.host_pages),
             me,
             nic: setup.nic_of(me),

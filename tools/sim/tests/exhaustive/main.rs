@@ -1,4 +1,4 @@
-//! Every order of events in a tiny world, on the real `Worker`, `Pool` and `Nic`.
+//! Every order of events in a tiny world, on the real worker, sidecar, `Pool` and `Nic`.
 //!
 //! A sender that has its ticket may get any of its writes to the NIC at any moment, any number of
 //! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
@@ -16,9 +16,9 @@ mod sidecar;
 mod source;
 mod world;
 
-use baton_model::{PAGE_TOKENS, TokenId};
-use baton_protocol::{Priority, Reserve};
-use baton_sim::rig::{blocks_of, reservation, sealed_pages};
+use baton_model::{PAGE_TOKENS, Profile, TokenId};
+use baton_protocol::{Priority, Reply, Reserve, Role};
+use baton_sim::rig::{Machine, Solo, blocks_of, reservation, sealed_pages};
 use baton_transport::FenceKind;
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -45,6 +45,8 @@ struct Tiny {
     pages: u32,
     prompts: Vec<Prompt>,
     mistake: Option<Mistake>,
+    /// What the source's sidecar says to a hello.
+    welcome: Reply,
 }
 
 struct Prompt {
@@ -67,7 +69,9 @@ impl Tiny {
             reserve: reservation(attempt, Priority::Running, tokens.len(), blocks_of(&tokens)),
             sealed: sealed_pages(&tokens),
         });
-        Self { fence, is_rdma: false, pages, prompts: prompts.collect(), mistake: None }
+        let source = Machine::new(Role::Prefill, pages, Profile::Instant, 0, Default::default());
+        let (prompts, welcome) = (prompts.collect(), Solo::new(source).welcome.unwrap());
+        Self { fence, is_rdma: false, pages, prompts, mistake: None, welcome }
     }
 
     fn check(self) -> impl Checker<Self> {

@@ -5,13 +5,14 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
 use std::time::Duration;
 
+use baton_fake::{Action, Sabotage};
 use baton_model::Profile;
 use baton_pool::{Counts, Key, Ticket};
 use baton_protocol::{AttemptId, Call, CallerId, Reply, Role};
 use baton_sim::rig::{CheckedMemory, Machine};
+use baton_transfer::Action as Transfer;
 use baton_transport::verbs::{Command, Epoch, Event};
 use baton_transport::{FenceKind, Memory, Nic, Permit, wire::Write};
-use baton_worker::{Action, Sabotage};
 
 use crate::device::{Device, Step};
 use crate::{COPIES_UNDER_WAY_MAX, Mistake, Prompt, Tiny};
@@ -21,12 +22,12 @@ const GATEWAY: CallerId = CallerId(1);
 /// Decode's clock stands still: its timers only start what `Cancel` and `KillNic` start.
 const NOW: Duration = Duration::ZERO;
 
-/// A request is named by its place in the order of reservations.
+/// A request is named by its place in the order of tickets.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Move {
+    /// A place, and the pull of its pages.
     Reserve,
-    /// Drain only: a reservation whose grant is never passed on. Its cancel is a withdrawal.
-    ReserveInVain,
+    /// If its ticket is not bound yet, that is withdrawn.
     Cancel(usize),
     DeliverCommand,
     DeliverEvent,
@@ -71,12 +72,13 @@ struct Seen {
 
 #[derive(Default, Hash)]
 struct Request {
+    /// None for the ticket that a sidecar opens after a broken transfer. Its gateway gives that up, and
+    /// the NIC never has it. To the fence, it would be one more request.
+    prompt: Option<usize>,
     ticket: Option<Ticket>,
     /// Its sender has the ticket, and has not sent `End`.
     may_write: Option<Epoch>,
     is_wanted: bool,
-    /// Its gateway keeps the grant, and will withdraw it.
-    is_in_vain: bool,
     /// What the NIC has been told since it bound the ticket, until it reports it closed.
     at_nic: Option<AtNic>,
 }
@@ -100,9 +102,19 @@ impl<'a> World<'a> {
         world
     }
 
-    pub(crate) fn fingerprint(&self) -> u64 {
+    /// Only their steps show in which order streams have joined, so those are part of the state.
+    pub(crate) fn fingerprint(mut self) -> u64 {
+        let mut digest = self.digest();
+        while self.decode.worker.is_stepping() {
+            self.play(Move::Step);
+            digest = digest.rotate_left(1) ^ self.digest();
+        }
+        digest
+    }
+
+    fn digest(&self) -> u64 {
         let writes: Vec<&Write> = self.permits.iter().map(|(write, _)| write).collect();
-        let decode = (self.decode.worker.pool(), self.decode.worker.wake_at());
+        let decode = (self.decode.worker.pool(), self.decode.worker.is_stepping());
         let jobs = Vec::from_iter(self.decode.jobs.iter().map(|job| Vec::from_iter(job.pages())));
         let all = (&self.seen, writes, jobs, decode, self.seal_failures());
         BuildHasherDefault::<DefaultHasher>::new().hash_one(all)
@@ -112,10 +124,9 @@ impl<'a> World<'a> {
         let Seen { requests, commands, events, nic_was_killed, .. } = &self.seen;
         let is_drain = self.tiny.fence == FenceKind::Drain;
         let fits = |prompt: &Prompt| prompt.sealed.len() <= self.decode.worker.pool().available();
-        let may_reserve = self.tiny.prompts.get(requests.len()).is_some_and(fits);
+        let may_reserve = self.tiny.prompts.get(self.prompts_begun()).is_some_and(fits);
         let mut moves = vec![
             (Move::Reserve, may_reserve),
-            (Move::ReserveInVain, may_reserve && is_drain),
             (Move::DeliverCommand, !commands.is_empty()),
             (Move::DeliverEvent, !events.is_empty()),
             (Move::LosePatience, self.nic.wake_at().is_some()),
@@ -142,21 +153,23 @@ impl<'a> World<'a> {
     }
 
     pub(crate) fn play(&mut self, next: Move) {
+        let prompt = self.prompts_begun();
         let requests = &mut self.seen.requests;
         match next {
-            Move::Reserve | Move::ReserveInVain => {
-                let reserve = self.tiny.prompts[requests.len()].reserve.clone();
-                let is_in_vain = next == Move::ReserveInVain;
-                requests.push(Request { is_wanted: true, is_in_vain, ..Request::default() });
+            Move::Reserve => {
+                let reserve = self.tiny.prompts[prompt].reserve.clone();
+                let (attempt, handle) = (reserve.attempt, "0 prefill".into());
+                requests.push(Request {
+                    prompt: Some(prompt),
+                    is_wanted: true,
+                    ..Request::default()
+                });
                 self.decode.worker.call(NOW, GATEWAY, Call::Reserve(reserve));
+                let (prompt, log) = Default::default();
+                let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: false };
+                self.decode.worker.call(NOW, GATEWAY, pull);
             }
-            Move::Cancel(index) => {
-                requests[index].is_wanted = false;
-                let is_withdrawn = requests[index].is_in_vain
-                    || self.tiny.mistake == Some(Mistake::WithdrawWhatWasPassedOn);
-                let end = if is_withdrawn { Call::Withdraw } else { Call::Abort };
-                self.decode.worker.call(NOW, GATEWAY, end(AttemptId(index as u64)));
-            }
+            Move::Cancel(index) => self.cancel(index),
             Move::DeliverCommand => self.deliver_command(),
             Move::DeliverEvent => {
                 self.decode.worker.nic_event(NOW, self.seen.events.pop_front().unwrap())
@@ -249,35 +262,65 @@ impl<'a> World<'a> {
             }
             self.seen.events.push_back(event);
         }
-        while let Some(baton_fake::Action::Transfer(action)) = self.decode.worker.poll_action() {
-            let requests = &mut self.seen.requests;
+        while let Some(action) = self.decode.worker.poll_action() {
             match action {
-                Action::Nic(command) => {
-                    match &command {
-                        Command::Bind { ticket, .. } => {
-                            requests.last_mut().unwrap().ticket = Some(ticket.clone());
-                        }
-                        Command::Close(key) => self.forge_proof_if(Mistake::FreeAtCancel, *key),
-                        _ => {}
-                    }
-                    self.seen.commands.push_back(command);
+                Action::Transfer(Transfer::Nic(command)) => self.queue(command),
+                Action::Transfer(Transfer::Job(job)) => self.decode.jobs.push_back(job),
+                Action::Transfer(Transfer::Reply(_, Reply::Failed { attempt, .. })) => {
+                    self.end(attempt)
                 }
-                Action::Job(job) => self.decode.jobs.push_back(job),
-                Action::Reply(_, Reply::Granted { attempt, destination }) => {
-                    let request = &mut requests[attempt.0 as usize];
-                    request.may_write = Some(destination.epoch).filter(|_| !request.is_in_vain);
+                Action::Transfer(Transfer::Reply(_, Reply::Step(step))) => {
+                    step.runs.into_iter().for_each(|run| self.end(run.attempt))
                 }
-                Action::Reply(_, Reply::Failed { attempt, .. }) => {
-                    requests[attempt.0 as usize].is_wanted = false;
+                Action::Call(peer, Call::HelloFromSidecar) => {
+                    self.decode.worker.reply(NOW, &peer, self.tiny.welcome.clone())
                 }
-                Action::Reply(_, Reply::Step(step)) => {
-                    for run in step.runs {
-                        requests[run.attempt.0 as usize].is_wanted = false;
-                    }
+                Action::Call(_, Call::SendPages { destination, .. }) => {
+                    self.request(destination.ticket.key).may_write = Some(destination.epoch)
+                }
+                // A sidecar numbers its tickets from one.
+                Action::Call(_, Call::Abort(AttemptId(number))) => {
+                    let requests = self.seen.requests.iter().enumerate();
+                    let mut with_tickets = requests.filter(|(_, it)| it.ticket.is_some());
+                    self.cancel(with_tickets.nth(number as usize - 1).unwrap().0);
                 }
                 _ => {}
             }
         }
+    }
+
+    fn queue(&mut self, mut command: Command) {
+        match command {
+            Command::Bind { ref ticket, .. } => {
+                let requests = &mut self.seen.requests;
+                if requests.last().is_some_and(|it| it.ticket.is_some() || !it.is_wanted) {
+                    let ticket = Some(ticket.clone());
+                    return requests.push(Request { ticket, ..Request::default() });
+                }
+                requests.last_mut().unwrap().ticket = Some(ticket.clone());
+            }
+            Command::Withdraw(key) if self.request(key).prompt.is_none() => {
+                return self.decode.worker.nic_event(NOW, Event::Closed { key, complete: false });
+            }
+            Command::Close(key) if self.tiny.mistake == Some(Mistake::WithdrawWhatWasPassedOn) => {
+                command = Command::Withdraw(key)
+            }
+            Command::Close(key) => self.forge_proof_if(Mistake::FreeAtCancel, key),
+            _ => {}
+        }
+        self.seen.commands.push_back(command);
+    }
+
+    fn cancel(&mut self, index: usize) {
+        let Request { prompt, is_wanted, .. } = &mut self.seen.requests[index];
+        if let Some(prompt) = prompt.filter(|_| mem::take(is_wanted)) {
+            self.decode.worker.call(NOW, GATEWAY, Call::Abort(AttemptId(prompt as u64)));
+        }
+    }
+
+    fn end(&mut self, AttemptId(prompt): AttemptId) {
+        let mut requests = self.seen.requests.iter_mut();
+        requests.find(|it| it.prompt == Some(prompt as usize)).unwrap().is_wanted = false;
     }
 
     fn forge_proof_if(&mut self, mistake: Mistake, key: Key) {
@@ -293,7 +336,6 @@ impl<'a> World<'a> {
             !matches!(
                 next,
                 Move::Reserve
-                    | Move::ReserveInVain
                     | Move::Check { .. }
                     | Move::End(_)
                     | Move::Lane(_, Step::Connect | Step::Check | Step::SenderGone | Step::HangUp)
@@ -333,9 +375,15 @@ impl<'a> World<'a> {
 
     /// The bytes that belong at that position of a request's ticket.
     fn page_for(&self, request: usize, position: usize) -> &'a [u8] {
-        let (sealed, ticket) =
-            (&self.tiny.prompts[request].sealed, &self.seen.requests[request].ticket);
+        let (sealed, ticket) = (
+            &self.tiny.prompts[self.seen.requests[request].prompt.unwrap()].sealed,
+            &self.seen.requests[request].ticket,
+        );
         &sealed[sealed.len() - ticket.as_ref().unwrap().pages.len() + position]
+    }
+
+    fn prompts_begun(&self) -> usize {
+        self.seen.requests.iter().flat_map(|it| it.prompt).count()
     }
 
     fn index(&self, key: Key) -> usize {

@@ -11,17 +11,23 @@ use crate::{late_writes, open_and_intercept, open_and_stream, refused, with_each
 
 #[test]
 fn a_cancel_that_overtakes_the_grant_leaves_nothing_behind() {
-    for lane in [Lane::To(Role::Decode), Lane::Commands, Lane::Events, Lane::From(Role::Decode)] {
+    // Each holds the attempt up at a later step, until its ticket is on its way to prefill.
+    let (to, from) = (Lane::To, Lane::From);
+    let before_a_ticket = [to, from].map(|it| [it(Role::Decode), it(Role::Prefill)]).concat();
+    let lanes = before_a_ticket.into_iter().chain([Lane::Asks, Lane::Answers]).map(|it| (it, 0));
+    for (lane, tickets) in lanes.chain([(Lane::Commands, 1), (Lane::Events, 1)]) {
         with_each_fence(2, |mut rig| {
             rig.hold(lane);
             let client = rig.open(chat("only", 2));
             rig.cancel(&chat("only", 2));
             rig.release(lane);
+            rig.run_ms(1);
+            assert_eq!(rig.pages().quarantined, 0, "it waits for a sender that has no ticket");
             let late_duplicate = rig.open(chat("only", 2));
             rig.finish(&[]);
             assert_eq!(rig.answers[&client].error(), Some(Code::Cancelled));
             assert_eq!(rig.answers[&late_duplicate].error(), Some(Code::Cancelled));
-            assert_eq!((rig.tickets().len(), rig.sent(Lane::Writes).len()), (1, 0));
+            assert_eq!((rig.tickets().len(), rig.sent(Lane::Writes).len()), (tickets, 0));
         });
     }
 }
@@ -29,7 +35,7 @@ fn a_cancel_that_overtakes_the_grant_leaves_nothing_behind() {
 /// The pool panics at a second free, and the client at a second ending.
 #[test]
 fn a_cancel_that_races_completion_gives_one_ending_and_one_free() {
-    for lane in [Lane::Events, Lane::To(Role::Decode), Lane::From(Role::Decode)] {
+    for lane in [Lane::Events, Lane::Asks, Lane::To(Role::Decode), Lane::From(Role::Decode)] {
         for after_ms in 0..170 {
             with_each_fence(2, |mut rig| {
                 let client = rig.open(chat("only", 2));
@@ -51,7 +57,8 @@ fn prefills_word_that_it_has_sent_or_stopped_frees_nothing_and_starts_nothing() 
         rig.inject(FaultKind::StallCopies, 3000, None);
         let client = rig.open(chat("only", 2));
         rig.run_ms(100);
-        let is_sent = |message: &Message| matches!(message, Message::Reply(.., Reply::Sent { .. }));
+        let is_sent =
+            |message: &Message| matches!(message, Message::Answer(.., Reply::Sent { .. }));
         assert!(rig.history.iter().any(is_sent));
         assert_eq!(rig.pages().receiving, 2);
         rig.close(client);
@@ -65,7 +72,8 @@ fn prefills_word_that_it_has_sent_or_stopped_frees_nothing_and_starts_nothing() 
 fn everything_said_about_an_earlier_attempt_may_be_said_again() {
     with_each_fence(4, |mut rig| {
         let client = open_and_stream(&mut rig, "only");
-        let lanes = [Lane::Events, Lane::From(Role::Prefill), Lane::From(Role::Decode)];
+        let lanes =
+            [Lane::Events, Lane::Answers, Lane::From(Role::Prefill), Lane::From(Role::Decode)];
         let echoes = lanes.map(|lane| rig.sent(lane)).concat();
         // The echo of the first step repeats a position, which ends the first attempt.
         while rig.answers[&client].ending.is_none() {
@@ -106,11 +114,13 @@ fn a_thawed_decodes_tokens_add_nothing() {
 #[test]
 fn a_prefill_that_thaws_writes_nothing_to_pages_that_have_moved_on() {
     with_each_fence(2, |mut rig| {
-        rig.hold(Lane::To(Role::Prefill));
+        rig.hold(Lane::Events);
         let client = rig.open(chat("only", 2));
-        let order = rig.intercept(Lane::To(Role::Prefill));
+        rig.hold(Lane::Asks);
+        rig.release(Lane::Events);
+        let ask = rig.intercept(Lane::Asks);
         rig.run_until(|rig| !rig.answers[&client].words.is_empty());
-        rig.send(order);
+        rig.send(ask);
         rig.finish(&[client]);
         assert_eq!(refused(&rig), 2);
     });
@@ -175,13 +185,19 @@ fn a_forgotten_ticket_is_fenced_whether_the_node_is_idle_or_busy() {
         let mut rig = Rig::new(FenceKind::Revoke, 16);
         let first = rig.open(chat("first", 2));
         rig.finish(&[first]);
-        // A gateway reserves pages, and is never heard from again.
+        // A gateway has pages pulled, and neither it nor their source is heard of again.
         let reserve = rig.history.iter().find_map(|message| match message {
             Message::Call(_, _, Call::Reserve(reserve)) => Some(reserve.clone()),
             _ => None,
         });
-        let reserve = Reserve { attempt: AttemptId(0), ..reserve.unwrap() };
-        rig.send([Message::Call(Role::Decode, CallerId(0), Call::Reserve(reserve))]);
+        let (attempt, prompt, log) = (AttemptId(0), Vec::new(), Vec::new());
+        let pull =
+            Call::Pull { attempt, prompt, log, handle: "0 prefill".into(), is_suspect: false };
+        let calls = [Call::Reserve(Reserve { attempt, ..reserve.unwrap() }), pull];
+        rig.hold(Lane::Asks);
+        rig.send(calls.map(|call| Message::Call(Role::Decode, CallerId(0), call)));
+        rig.intercept(Lane::Asks);
+        assert_eq!(rig.pages().receiving, 1);
         for request in 0..500 {
             if is_busy {
                 rig.open(chat(&request.to_string(), 1));

@@ -4,7 +4,6 @@ mod client;
 mod control;
 mod destination;
 mod source;
-mod suffixes;
 
 use baton_gateway::ClientId;
 use baton_sim::rig::{Lane, Message, Rig, chat};

@@ -1,9 +1,10 @@
 //! Races at the pages that are being sent.
 
+use baton_fake::Sabotage;
+use baton_model::Profile;
 use baton_protocol::Role;
-use baton_sim::rig::{Lane, Rig, chat};
+use baton_sim::rig::{Lane, Machine, Rig, chat};
 use baton_transport::FenceKind;
-use baton_worker::Sabotage;
 
 use crate::{refused, with_each_fence};
 
@@ -80,6 +81,10 @@ fn a_page_stays_pinned_while_a_thread_fills_or_checks_it_for_a_request_that_has_
 /// Two prompts wait for the socket, and the second is computed after the first was handed over.
 fn reuse_while_waiting_to_leave(sabotage: Sabotage) -> Rig {
     let mut rig = Rig::sabotaged(FenceKind::Revoke, 4, sabotage);
+    // A staged page stays cached, so the second gets it only if there is no other.
+    rig.prefill = Machine::new(Role::Prefill, 1, Profile::Quillmark, 0, sabotage);
+    rig.break_link(Role::Prefill);
+    rig.run_ms(1000);
     rig.hold(Lane::Socket);
     for name in ["first", "second"] {
         rig.open(chat(name, 1));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use baton_fake::Settings;
 use baton_model::Profile;
 use baton_protocol::{
     AttemptId, Call, Class, Failure, FirstTokenLimit, ItlObjective, Prefill, Priority, Refusal,
@@ -10,7 +11,6 @@ use baton_protocol::{
 };
 use baton_sim::rig::{Machine, Solo, order, sealed_pages, worker_settings};
 use baton_transport::send::ConnectionId;
-use baton_worker::Settings;
 
 use crate::{GATEWAY, Request, failures, worker};
 

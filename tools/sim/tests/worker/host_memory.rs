@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use baton_fake::Sabotage;
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_pool::PageId;
 use baton_protocol::{Call, Failure, Prefill, Priority, Role, TokenId};
 use baton_sim::rig::{Machine, Solo, order};
 use baton_transport::send::{Event, Outcome, TransferId};
-use baton_worker::Sabotage;
 
 use crate::{GATEWAY, Request, failures};
 

@@ -5,13 +5,13 @@ mod host_memory;
 mod pages;
 mod parking;
 
+use baton_fake::Sabotage;
 use baton_model::{Profile, Reference, pages_for};
 use baton_protocol::{
     AttemptId, CallerId, Failure, Priority, Refusal, Reply, Reserve, Role, Sampling, Tenant,
     TokenId,
 };
 use baton_sim::rig::{Machine, Solo, blocks_of, reservation, sealed_pages};
-use baton_worker::Sabotage;
 
 const GATEWAY: CallerId = CallerId(1);
 const OTHER_GATEWAY: CallerId = CallerId(2);

@@ -2,8 +2,8 @@
 
 use baton_model::{PAGE_TOKENS, TokenId};
 use baton_pool::PageId;
-use baton_protocol::{AttemptId, Call, Failure, Migrate, Refusal, Reply, Role, Urgency};
-use baton_sim::rig::{Solo, blocks_of, destination, order};
+use baton_protocol::{AttemptId, Call, Failure, Refusal, Reply, Role, Sequence, Urgency};
+use baton_sim::rig::{Solo, blocks_of, order};
 
 use crate::{GATEWAY, Request, failures, worker};
 
@@ -14,15 +14,9 @@ fn rest_of(request: &Request, made: usize) -> Request {
 }
 
 fn migrate(source: &mut Solo, from: &Request, rest: &Request) -> Option<Refusal> {
-    let migrate = Migrate {
-        attempt: rest.attempt(),
-        from: from.attempt(),
-        urgency: Urgency::Waiting,
-        tokens: rest.prompt.len() as u32,
-        blocks: blocks_of(&rest.prompt),
-        destination: destination(rest.prompt.len()),
-    };
-    source.call(GATEWAY, Call::Migrate(migrate))
+    let (tokens, blocks) = (rest.prompt.len() as u32, blocks_of(&rest.prompt));
+    let sequence = Some(Sequence { tokens, blocks, urgency: Urgency::Waiting });
+    source.call(GATEWAY, Call::HandOff { attempt: rest.attempt(), from: from.attempt(), sequence })
 }
 
 #[test]
@@ -147,7 +141,7 @@ fn a_pass_goes_on_only_from_pages_that_pass_their_check() {
     prefill.run_ms(10);
     assert!(matches!(
         prefill.replies[..],
-        [.., Reply::Accepted { attempt: AttemptId(2), cached_tokens: 32 }]
+        [.., Reply::Staged { attempt: AttemptId(2), cached_tokens: 32, .. }]
     ));
     assert_eq!(prefill.sent_pages(), right);
 }
@@ -182,5 +176,5 @@ fn a_long_cached_prefix_leaves_before_its_prompt_has_had_a_pass() {
     prefill.run_ms(1000);
     assert_eq!(prefill.sent_pages().len(), 2000);
     prefill.call(GATEWAY, Call::Prefill(order(2, &tokens)));
-    assert_eq!(prefill.sent_pages().len(), 1999);
+    assert_eq!(prefill.sent_pages().len(), 2000);
 }

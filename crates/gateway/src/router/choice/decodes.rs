@@ -70,7 +70,7 @@ impl<'a> Choice<'a> {
         let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
         let (fitness, gap, streams) = cost(lightest);
         let keeps_conversations =
-            source.1.capabilities.is_measured() && source.1.capabilities.caches_answers;
+            source.1.capabilities.is_measured && source.1.capabilities.caches_answers;
         let is_within = |gap_max| move |decode: &&Link<Worker>| matches!(cost(decode), (its, gap, _) if its == fitness && gap <= gap_max);
         let long = match connection {
             Some(_) => CACHE_OVER_CONNECTION_FROM_TOKENS,

@@ -90,7 +90,7 @@ impl Decode {
         }
     }
 
-    /// A pre-copy asks for one token, which is dropped. Its pages then stay in the engine's cache.
+    /// A pre-copy's pages stay in the engine's cache.
     fn request_for(&self, stream: &Stream, Pull { prompt, log, handle }: Pull) -> Request {
         let (sampling, logged) = match stream.is_pre_copy() {
             true => (
@@ -107,7 +107,7 @@ impl Decode {
             salt: stream.blocks[0],
             blocks: stream.blocks.clone(),
             length: stream.start,
-            max_tokens: stream.answer.max_tokens.max(1),
+            max_tokens: stream.answer.max_tokens,
             sampling,
             logged,
             handle: Some(handle),

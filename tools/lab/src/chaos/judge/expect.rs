@@ -42,6 +42,10 @@ impl Judge<'_> {
                 let moved = self.totals.get(STREAMS_MOVED);
                 self.require_hit(moved > 0.0, format!("{moved} streams moved; {late}"));
             }
+            Expect::BrokenTransfers => {
+                let broken = self.totals.get("baton_transfers_broken_total");
+                self.require_hit(broken > 0.0, format!("{broken} transfers broken; {late}"));
+            }
             Expect::LoadedPages => {
                 let loaded = self.totals.get("baton_host_pages_loaded_total");
                 let failed = self.totals.get("baton_host_seal_failures_total");

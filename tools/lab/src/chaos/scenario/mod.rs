@@ -223,7 +223,11 @@ impl ScriptBuilder {
         for (at, round) in self.moments().into_iter().zip(0..) {
             self.stop_mid_transfer(at, victim(round % self.script.decode), how);
         }
-        vec![Expect::MovedStreams, Expect::SpareCapacity]
+        let hit = match (victim(0), how) {
+            (Victim::Nic(_), Stop::Kill) => Expect::BrokenTransfers,
+            _ => Expect::MovedStreams,
+        };
+        vec![hit, Expect::SpareCapacity]
     }
 
     fn stop_gateway(&mut self, how: Stop) -> Vec<Expect> {
@@ -251,9 +255,9 @@ impl ScriptBuilder {
         vec![Expect::ConfirmedCancels(quarter..3 * quarter), Expect::NoFailure]
     }
 
-    /// Orders pile up at a frozen prefill node, and their gateway is frozen before it can take
-    /// them back. Decode restarts, the other gateway fills its new pool, and then prefill wakes.
-    /// It must hold no connection to the old NIC, or the orders would die with that. So any NIC that
+    /// Tickets pile up on their way to a prefill node, which freezes, and their gateway is frozen before it
+    /// can take them back. Decode restarts, the other gateway fills its new pool, and then prefill wakes.
+    /// It must hold no connection to the old NIC, or the tickets would die with that. So any NIC that
     /// may be that one is killed just before, during a lull in the traffic.
     fn old_incarnation(&mut self) -> Vec<Expect> {
         // One of a pair would take no new ID meanwhile.
@@ -268,7 +272,8 @@ impl ScriptBuilder {
             let short = Traffic::Fixed { input_tokens: DOOMED_TOKENS, output_tokens: 20 };
             self.send_evenly(short, at + ms(20)..at + ms(120), 20 * self.script.decode);
             let killed = self.script.decode.div_ceil(4);
-            self.freeze_until(at, Victim::Prefill(0), ms(900), Awaited::Restarts(killed));
+            self.hold_asks_until(at, Victim::Prefill(0), Awaited::Restarts(killed));
+            self.freeze_until(at + ms(200), Victim::Prefill(0), ms(900), Awaited::Restarts(killed));
             self.freeze_until(at + ms(200), Victim::Gateway(0), ms(1200), Awaited::OutdatedWrite);
             let candidates = self.script.decode.min(2 * killed);
             for index in 0..candidates {
