@@ -42,8 +42,9 @@ async def after_prefill(length: int, stages: list[Server]) -> dict[str, float]:
 
 async def beside_streams(length: int, stages: list[Server]) -> dict[str, float]:
     """Where it can, it prefills before the streams start, since that would take their device."""
-    request, others = await for_decode(stages, body(prompt(length), 2)), []
-    others += (Answer() for _ in range(STREAMS))
+    # It ends one token into a block, so that decode computes as much whether it loads it or has it.
+    request = await for_decode(stages, body(prompt(length - length % 64 + 1), 2))
+    others = [Answer() for _ in range(STREAMS)]
     streams = [
         asyncio.create_task(ask(stages, body(prompt(64), STREAM_TOKENS), it)) for it in others
     ]
