@@ -149,6 +149,7 @@ def test_a_prompts_first_pieces_are_loaded_before_its_last_chunk_is_computed() -
             decode.step()
             return len(loads[request.request_id])
 
+        assert pieces_left() == 4
         while half.num_computed_tokens < 9 * BLOCK:
             prefill.step()
         wait_until(lambda: pieces_left() == 1, "three of four pieces were loaded", 60)

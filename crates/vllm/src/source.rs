@@ -5,6 +5,7 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 use std::mem;
 
 use baton_pool::{Live, Page, PageId, Pool};
@@ -24,7 +25,7 @@ pub(crate) struct Source {
 
 #[derive(Default)]
 struct Stage {
-    /// Pages that were here already. Pinning them puts off their eviction.
+    /// Pages that were here already, or being sealed. Pinning them puts off their eviction.
     found: Live,
     blank: Live,
     /// One for each blank page.
@@ -50,8 +51,13 @@ impl Source {
         let mut stage = Stage::default();
         // All of them first, or making room for one would evict another.
         let mut missing = Vec::new();
-        for (place, &name) in names.iter().enumerate() {
-            let pins = cache.pin_blocks(&[name]);
+        let sealing = self.stages.values().filter(|it| it.jobs_left.is_some());
+        let sealing = FxHashMap::from_iter(sealing.flat_map(|it| zip(&it.names, it.blank.pages())));
+        for (place, name) in names.iter().enumerate() {
+            let pins = match sealing.get(name) {
+                Some(&&page) => cache.share(&[page]),
+                None => cache.pin_blocks(&[*name]),
+            };
             missing.extend(pins.pages().is_empty().then_some(place));
             stage.found.append(pins);
         }

@@ -170,6 +170,18 @@ fn a_part_of_a_stage_leaves_while_the_rest_is_being_filled() {
 }
 
 #[test]
+fn a_page_that_is_being_sealed_is_not_staged_again() {
+    let mut pair = Pair::new();
+    for id in [Id(1), Id(2)] {
+        pair.source.order(pair.now, Order::Stage { id, names: names(&[1]), is_optional: false });
+        pair.source.order(pair.now, Order::Filled { id });
+    }
+    assert_eq!(pair.source.pool().available(), PAGES as usize - 1);
+    pair.fetch(0, &[1], None);
+    assert_eq!((pair.sends(), pair.errors.len()), (vec![1], 0));
+}
+
+#[test]
 fn a_prompts_pieces_leave_in_order_and_the_later_wait_while_the_earlier_advance() {
     let mut pair = Pair::new();
     pair.order(Order::Promise { promise: PROMISE, due_in_ms: Some(0) });
