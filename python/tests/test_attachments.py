@@ -321,14 +321,17 @@ def test_an_image_past_a_limit_is_refused_and_no_url_is_fetched(rig: Rig) -> Non
     rig.expect([Stream(plainly(about(padded((8 << 20) - 8000)))).insist(rig.apis)])
 
 
-def test_a_request_goes_only_to_workers_with_one_version_of_its_adapter(rig: Rig) -> None:
-    load("routed", rig.first, rig.prefill, rig.decodes[1])
-    load("routed", rig.second, rig.decodes[0])
+@pytest.mark.parametrize("other", [0, 1])
+def test_a_request_goes_only_to_workers_with_one_version_of_its_adapter(
+    rig: Rig, other: int
+) -> None:
+    load("routed", rig.first, rig.prefill, rig.decodes[1 - other])
+    load("routed", rig.second, rig.decodes[other])
     rig.wait_for_models("routed")
     before = rig.arrived(), rig.recomputed()
     requests = [plainly(salted(chat(TEXT, model="routed", ignore_eos=True))) for _ in range(4)]
     rig.expect(at_once(lambda it: Stream(it).insist(rig.apis), requests), model="first")
-    assert (rig.arrived()[0], rig.recomputed()) == (before[0][0], before[1])
+    assert (rig.arrived()[other], rig.recomputed()) == (before[0][other], before[1])
     assert admitted(f"{rig.apis[0]}/v1/chat/completions", requests[0]).json()["model"] == "routed"
     for vllm in rig.fleet.engines:
         HTTP.post(f"{vllm.url}/v1/unload_lora_adapter", json={"lora_name": "routed"})

@@ -372,3 +372,8 @@ def test_no_state_is_cut_and_no_chunk_ends_within_an_image() -> None:
             for it in (0, 32, 40, 70)
         ]
         assert ends == [16, 70, 70, 86]
+
+
+def test_a_handle_lists_blocks_as_llm_ds_coordinator_demands() -> None:
+    with engines(1, [FULL]) as (engine,):
+        assert engine.prefill(text(3))["remote_block_ids"] == [[0]]
