@@ -19,7 +19,6 @@ pub struct Answer {
     pub reader: Reader,
     pub log: ParkedLog,
     pub max_tokens: u32,
-    pub ignore_eos: bool,
 }
 
 /// Whether a stream still has its gateway.
@@ -47,17 +46,12 @@ impl Answer {
             reader: Reader::Attached,
             log,
             max_tokens: reserve.max_tokens,
-            ignore_eos: reserve.sampling.ignore_eos,
         }
     }
 
     /// How many tokens this worker has made.
     pub fn made(&self) -> u32 {
         self.log.tokens.len() as u32
-    }
-
-    pub fn tokens_left(&self) -> u32 {
-        self.max_tokens.saturating_sub(self.made())
     }
 
     pub fn is_attached(&self) -> bool {

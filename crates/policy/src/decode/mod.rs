@@ -12,5 +12,5 @@ pub use admission::{Admission, time_shares, victim_for_place};
 pub use answer::{Answer, Reader, detach};
 pub use claims::{batch_victim_for_pages, victim_for_pages};
 pub use engine::{Applicant, Engine, Phase, Steps, Usage, share_when_packed};
-pub use parked::{PageList, Parked, ParkedStream};
+pub use parked::{Parked, ParkedStream};
 pub use round_robin::{Place, RoundRobin};

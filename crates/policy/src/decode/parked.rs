@@ -1,8 +1,7 @@
 //! Streams that have left the batch, for whatever reason, and may yet be wanted.
 //!
 //! They are only a cache: the ID table has every token that was delivered, so a prefill makes up for a
-//! stream that is gone. Its pages are cached too, so parking costs the pool nothing. Logs and lists of
-//! pages have separate budgets, since a log is of use without its pages.
+//! stream that is gone. Its pages are cached too, so parking costs the pool nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,21 +12,16 @@ use rustc_hash::FxHashMap;
 use super::answer::{Answer, Reader};
 use crate::budget::Budget;
 
-/// At peak load each is a few MiB.
+/// At peak load it is a few MiB.
 const LOG_BYTES_MAX: usize = 32 << 20;
-const PAGE_LIST_BYTES_MAX: usize = 16 << 20;
 
-/// A record's entries in the maps and the budgets, roughly.
+/// A record's entries in the maps and the budget, roughly.
 const INDEX_BYTES: usize = 320;
-
-/// What an engine needs to find a parked stream's pages in its cache. The default finds none.
-pub trait PageList: Default {
-    fn heap_bytes(&self) -> usize;
-}
 
 pub struct ParkedStream<P> {
     pub answer: Answer,
-    pub pages: P,
+    /// What its worker needs in order to resume it.
+    pub remains: P,
 }
 
 pub struct Parked<P> {
@@ -37,7 +31,6 @@ pub struct Parked<P> {
     by_owner: FxHashMap<Owner, u64>,
     by_stream: BTreeMap<StreamId, u64>,
     logs: Budget,
-    page_lists: Budget,
 }
 
 struct Record<P> {
@@ -53,12 +46,11 @@ impl<P> Default for Parked<P> {
             by_owner: FxHashMap::default(),
             by_stream: BTreeMap::new(),
             logs: Budget::default(),
-            page_lists: Budget::default(),
         }
     }
 }
 
-impl<P: PageList> Parked<P> {
+impl<P> Parked<P> {
     pub fn len(&self) -> usize {
         self.by_owner.len()
     }
@@ -79,13 +71,9 @@ impl<P: PageList> Parked<P> {
         self.by_owner.insert(*owner, serial);
         self.by_stream.insert(*id, serial);
         self.logs.charge(account.tenant, serial, stream.log_bytes());
-        self.page_lists.charge(account.tenant, serial, stream.pages.heap_bytes());
         self.records.insert(serial, Record { parked_at: now, stream: Box::new(stream) });
         while let Some(victim) = self.logs.victim(LOG_BYTES_MAX) {
             self.take(victim);
-        }
-        while let Some(victim) = self.page_lists.victim(PAGE_LIST_BYTES_MAX) {
-            self.take_pages(victim);
         }
     }
 
@@ -106,11 +94,6 @@ impl<P: PageList> Parked<P> {
         Some(&self.records[&self.serial_of(detach.stream, detach.key)?].stream)
     }
 
-    /// Leaves it only its log.
-    pub fn take_page_list(&mut self, owner: Owner) -> Option<P> {
-        Some(self.take_pages(*self.by_owner.get(&owner)?))
-    }
-
     pub fn take_stream(&mut self, id: StreamId) -> Option<ParkedStream<P>> {
         Some(self.take(*self.by_stream.get(&id)?))
     }
@@ -123,18 +106,8 @@ impl<P: PageList> Parked<P> {
         }
     }
 
-    pub fn expires_at(&self) -> Option<Duration> {
-        Some(self.records.values().next()?.expires_at())
-    }
-
     fn serial_of(&self, id: StreamId, key: RequestKey) -> Option<u64> {
         self.by_stream.get(&id).copied().filter(|it| self.records[it].stream.answer.key == key)
-    }
-
-    fn take_pages(&mut self, serial: u64) -> P {
-        let stream = &mut self.records.get_mut(&serial).expect("it is indexed").stream;
-        self.page_lists.refund(stream.answer.account.tenant, serial);
-        std::mem::take(&mut stream.pages)
     }
 
     fn take(&mut self, serial: u64) -> ParkedStream<P> {
@@ -147,7 +120,6 @@ impl<P: PageList> Parked<P> {
             self.by_stream.remove(id);
         }
         self.logs.refund(account.tenant, serial);
-        self.page_lists.refund(account.tenant, serial);
         *stream
     }
 }
@@ -159,7 +131,7 @@ impl<P> Record<P> {
     }
 }
 
-impl<P: PageList> ParkedStream<P> {
+impl<P> ParkedStream<P> {
     fn log_bytes(&self) -> usize {
         let log = &self.answer.log;
         INDEX_BYTES

@@ -2,7 +2,7 @@
 
 use baton_protocol::{Owner, Refusal, Reply, Sequence};
 
-use super::{Action, Cut, Job, Order, Outbox};
+use super::{Cut, Job, Order, Outbox};
 
 #[derive(Default)]
 pub(super) enum HandOff {
@@ -17,7 +17,7 @@ pub(super) enum HandOff {
 impl HandOff {
     pub(super) fn order(&mut self, owner: Owner, job: Job, outbox: &mut Outbox) {
         *self = Self::Ordered(owner);
-        outbox.actions.push_back(Action::Order(Order::HandOff(job, None)));
+        outbox.order(Order::HandOff(job, None));
     }
 
     pub(super) fn handle(&mut self, cut: Option<Cut>, outbox: &mut Outbox) {
@@ -56,7 +56,7 @@ impl NamedCuts {
         outbox: &mut Outbox,
     ) {
         self.ordered.push((job, owner));
-        outbox.actions.push_back(Action::Order(Order::HandOff(job, Some(sequence))));
+        outbox.order(Order::HandOff(job, Some(sequence)));
     }
 
     /// False if it is none of these.

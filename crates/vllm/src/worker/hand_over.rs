@@ -14,7 +14,7 @@ use std::time::Duration;
 use baton_policy::Gateways;
 use baton_protocol::{CacheOffer, CallerId, DIRECTORY_FROM_TOKENS, NodeId, Reply};
 
-use super::{Action, Order, Outbox};
+use super::{Order, Outbox};
 
 /// A conversation that has been quiet for longer is not worth a copy.
 pub(super) const NEXT_TURN_WITHIN: Duration = Duration::from_secs(600);
@@ -135,7 +135,7 @@ impl HandOver {
             (Some(Some(caller)), now + NEXT_TURN_WITHIN);
         let order =
             Order::CopyCache { addresses: offer.addresses.clone(), time_max: offer.time_max };
-        outbox.actions.push_back(Action::Order(order));
+        outbox.order(order);
         true
     }
 

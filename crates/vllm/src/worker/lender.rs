@@ -15,7 +15,7 @@ use baton_protocol::{
 use super::chunks::Chunks;
 use super::decode::Decode;
 use super::prefill::Prefill;
-use super::{Action, Order, Outbox};
+use super::{Order, Outbox};
 
 /// Interactive prompts that take this long to clear, or find no time, show that the fleet is short of passes.
 const BURST_QUEUE_TIME: Duration = Duration::from_millis(300);
@@ -215,7 +215,7 @@ impl Lender {
 
     fn set_limit(&mut self, limit: Option<u32>, outbox: &mut Outbox) {
         if mem::replace(&mut self.limit, limit) != limit {
-            outbox.actions.push_back(Action::Order(Order::Lend(limit)));
+            outbox.order(Order::Lend(limit));
         }
     }
 }

@@ -120,12 +120,7 @@ impl Shipments {
             // Pages that may yet be asked for must not be the first to be evicted.
             let Some((job, first)) = left.spare.filter(|_| left.was_asked_for) else { continue };
             let (blocks, spare_from) = (Vec::new(), Some(first));
-            outbox.actions.push_back(Action::Order(Order::Name {
-                job,
-                first_block: 0,
-                blocks,
-                spare_from,
-            }));
+            outbox.order(Order::Name { job, first_block: 0, blocks, spare_from });
         }
         self.link = link;
         self.pass_deadlines_on(now, outbox);

@@ -1,10 +1,12 @@
 //! The worker's decisions, with the test in vLLM's place.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, Detach, Finish, NodeId, Prefill, Priority,
-    RequestKey, Reserve, Sampling, StreamId, Tenant, TokenId,
+    AttemptId, BlockHash, BodyDigest, Destination, Detach, Failure, Finish, NodeId, Prefill,
+    Priority, RequestKey, Reserve, Run, Sampling, StreamId, Tenant, TokenId,
 };
 
 use super::*;

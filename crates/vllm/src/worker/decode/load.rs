@@ -10,7 +10,7 @@ use super::Decode;
 use crate::worker::admitted::{SPARE_ONE_IN, Totals, met_by};
 
 #[derive(Default)]
-pub struct Counters {
+pub(super) struct Counters {
     pub tokens: u64,
     pub streams_preempted: u64,
     pub streams_adopted: u64,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_policy::decode::{self as policy, PageList, Reader};
+use baton_policy::decode::{self as policy, Reader};
 use baton_protocol::{
     BlockHash, BodyDigest, CallerId, Detach, Owner, Priority, RESUME_WINDOW, Refusal, Sampling,
 };
@@ -16,18 +16,11 @@ use crate::worker::stream::Stream;
 use crate::worker::{Action, Job, Order, Outbox};
 
 /// What a parked stream needs in order to go on.
-#[derive(Default)]
 pub(in crate::worker) struct Stopped {
     /// If the engine may still have its blocks.
     pub(super) job: Option<Job>,
-    pub(super) body: Option<BodyDigest>,
+    pub(super) body: BodyDigest,
     pub(super) sampling: Sampling,
-}
-
-impl PageList for Stopped {
-    fn heap_bytes(&self) -> usize {
-        0
-    }
 }
 
 impl Decode {
@@ -73,7 +66,7 @@ impl Decode {
     /// The job of a stream that has stepped, whether it is running or parked.
     pub(in crate::worker) fn job_of(&self, owner: Owner) -> Option<Job> {
         let running = self.owned().find(|it| it.answer.owner == owner && it.has_stepped());
-        running.map_or_else(|| self.parked.of_owner(owner)?.pages.job, |it| it.job)
+        running.map_or_else(|| self.parked.of_owner(owner)?.remains.job, |it| it.job)
     }
 
     /// Gives an ended answer's blocks their names, so that the next turn can reuse them.
@@ -84,9 +77,9 @@ impl Decode {
         spare_from: Option<u32>,
         outbox: &mut Outbox,
     ) {
-        if let Some(Stopped { job: Some(job), .. }) = self.parked.take_page_list(owner) {
+        if let Some(job) = self.parked.of_owner(owner).and_then(|it| it.remains.job) {
             let order = Order::Name { job, first_block, blocks, spare_from };
-            outbox.actions.push_back(Action::Order(order));
+            outbox.order(order);
         }
     }
 
@@ -106,9 +99,9 @@ impl Decode {
     /// None if it has finished, the engine has nothing of it, or there is no time for it.
     fn unpark(&mut self, now: Duration, detach: &Detach) -> Option<Stream> {
         let parked = self.parked.named_by(detach).filter(|it| it.answer.log.finish.is_none())?;
-        let (answer, Stopped { job, body, sampling }) = (&parked.answer, &parked.pages);
+        let (answer, Stopped { job, body, sampling }) = (&parked.answer, &parked.remains);
         let priority = if answer.is_attached() { detach.priority } else { Priority::Running };
-        let stream = Stream::new(now, answer.clone(), (*body)?, sampling.clone());
+        let stream = Stream::new(now, answer.clone(), *body, sampling.clone());
         let stream = Stream { job: Some((*job)?), ..stream };
         self.admission
             .find_time(&self.admitted(), self.limits.applicant(&stream, priority))

@@ -12,7 +12,7 @@ use baton_protocol::{Class, Priority};
 
 use super::Decode;
 use crate::worker::stream::Stream;
-use crate::worker::{Action, Job, Order, Outbox};
+use crate::worker::{Job, Order, Outbox};
 
 /// For how many ITL objectives a stream may be held back before it has a step again.
 const HELD_BACK_MAX: u32 = 4;
@@ -44,7 +44,7 @@ impl Decode {
         let held = self.streams.iter().filter(|it| it.held_since.is_some());
         let held = Vec::from_iter(held.filter_map(|it| it.job));
         if mem::replace(&mut self.turns.held, held) != self.turns.held {
-            outbox.actions.push_back(Action::Order(Order::Hold(self.turns.held.clone())));
+            outbox.order(Order::Hold(self.turns.held.clone()));
         }
     }
 
