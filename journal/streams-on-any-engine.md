@@ -36,7 +36,10 @@ Good requests a second in the simulator, with 2 + 8 workers. The old worker is 6
 | pages: `--pages 10000` | 119.5 | **118.3** | 122.3 | 122.3† |
 | links: `--modelled-page-bytes 16384 --pages 60000 --link 400mbit` | 181.3 | 181.5 | 181.6 | 183.6 |
 
-The median TTFT of `peak` is 12 to 41 ms later than it was. Workers that are short of CPU cannot be simulated, and were not measured.
+At `--load 3` and seed 7202, with 1958a289, the four rows gave 214.7, 189.4, **121.1** and 185.0, against 216.0, 190.3, 124.2 and 183.7. That is 2.5% less when short of pages, so three more seeds were run:
+123.8, 120.3 and 124.1, against 120.9, 120.8 and 122.5. The means of the four are 122.3 and 122.1. That commit's gateway has changed too.
+
+The median TTFT of `peak` is 12 to 41 ms later than it was, at a8fe9e2f. Workers that are short of CPU cannot be simulated, and were not measured.
 
 ## What each change gains
 
