@@ -8,7 +8,7 @@ use crate::Scenario;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
 
-fn elastic(gateways: usize, prefill: usize, decode: usize, pages: u32) -> Scenario {
+pub(super) fn elastic(gateways: usize, prefill: usize, decode: usize, pages: u32) -> Scenario {
     let mut scenario = fleet(pages);
     let setup = &mut scenario.setup;
     (setup.gateways, setup.prefill, setup.decode) = (gateways, prefill, decode);
@@ -18,15 +18,15 @@ fn elastic(gateways: usize, prefill: usize, decode: usize, pages: u32) -> Scenar
 
 /// So many conversations of one length.
 #[derive(Clone, Copy)]
-struct Talk {
-    conversations: u64,
-    tokens: u32,
-    apart_ms: u64,
+pub(super) struct Talk {
+    pub(super) conversations: u64,
+    pub(super) tokens: u32,
+    pub(super) apart_ms: u64,
 }
 
 impl Scenario {
     /// One turn of each, through another gateway than its last.
-    fn turn(mut self, tenant: Tenant, talk: Talk, turn: u64, from_ms: u64) -> Self {
+    pub(super) fn turn(mut self, tenant: Tenant, talk: Talk, turn: u64, from_ms: u64) -> Self {
         for number in 0..talk.conversations {
             self = self.sending(MODEST, ask(100, 20), [from_ms + number * talk.apart_ms]);
             let gateway = ProcessId((number + 3 * turn) as usize % self.setup.gateways);
@@ -42,7 +42,7 @@ impl Scenario {
 impl Records {
     /// How many of each turn's requests found their history in a cache.
     #[track_caller]
-    fn hits(&self, talk: Talk) -> Vec<usize> {
+    pub(super) fn hits(&self, talk: Talk) -> Vec<usize> {
         assert_eq!(self.0.iter().find(|it| it.fate() != Fate::Complete), None);
         let turns = self.0.chunks(talk.conversations as usize);
         turns.map(|turn| turn.iter().filter(|it| it.cached_tokens >= talk.tokens).count()).collect()

@@ -11,6 +11,7 @@ mod large_pages;
 mod long_prompts;
 mod lost_zones;
 mod refusals;
+mod upgrades;
 mod zones;
 
 use std::ops::Range;
