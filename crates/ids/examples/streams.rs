@@ -72,6 +72,7 @@ struct Counts {
     cancels: u64,
     unconfirmed: u64,
     checked: u64,
+    stale: u64,
     lost: u64,
     commit_times: Vec<Duration>,
 }
@@ -225,15 +226,24 @@ impl Gateway {
     fn handle_event(&mut self, now: Duration, event: Event) {
         let counts = &mut self.counts;
         match event {
-            Event::Opened { key, .. } => match self.opening.remove(&key) {
+            Event::Opened { key, summary } => match self.opening.remove(&key) {
                 Some(index) => self.begin(key, index),
-                None => self.client.read(now, key, 0),
+                None => {
+                    let request = Request::of(key);
+                    let is_whole = summary.finish.is_some()
+                        && summary.length == request.length(&self.load.args);
+                    match is_whole && !request.is_cancelled() {
+                        true => self.client.read(now, key, 0),
+                        false => self.end_check(now, key, false),
+                    }
+                }
             },
-            Event::Read { key, summary, tokens, .. } => {
+            // Unlike an open, a read may be answered by a replica that lags. It is then made again.
+            Event::Read { summary, .. } if summary.finish.is_none() => counts.stale += 1,
+            Event::Read { key, tokens, .. } => {
                 let request = Request::of(key);
                 let expected = (0..request.length(&self.load.args)).map(|it| request.token(it));
-                let is_whole = summary.finish.is_some() && expected.eq(tokens);
-                self.end_check(now, key, is_whole && !request.is_cancelled());
+                self.end_check(now, key, expected.eq(tokens));
             }
             Event::Refused { key, error } | Event::Revoked { key, error } => {
                 if let Some(&index) = self.opening.get(&key) {
@@ -325,6 +335,7 @@ impl Counts {
         self.cancels += other.cancels;
         self.unconfirmed += other.unconfirmed;
         self.checked += other.checked;
+        self.stale += other.stale;
         self.lost += other.lost;
         self.commit_times.append(&mut other.commit_times);
     }
@@ -334,11 +345,12 @@ impl Counts {
         let last = self.commit_times.len().saturating_sub(1);
         let [p50, p99, worst] = [50, 99, 100]
             .map(|it| self.commit_times.get(last * it / 100).map_or(0, Duration::as_millis));
-        let Self { refused, cancels, unconfirmed, checked, lost, .. } = self;
+        let Self { refused, cancels, unconfirmed, checked, stale, lost, .. } = self;
         let [answers, tokens] = [self.answers, self.tokens].map(|it| it / seconds);
         println!(
             "{label}: {answers} answers/s, {tokens} tokens/s, commits {p50}, {p99} and {worst} ms; {refused} \
-             refused, {unconfirmed} cancels unconfirmed beside {cancels}, {checked} checked, {lost} lost"
+             refused, {unconfirmed} cancels unconfirmed beside {cancels}, {checked} checked, {lost} lost, \
+             {stale} reads stale"
         );
     }
 }
