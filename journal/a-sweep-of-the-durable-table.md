@@ -37,7 +37,7 @@ None lost a token, spliced an answer or served a cancelled ID. The one second te
 | 13,088,054,325 | An error after 5.04 s | A first token that may be late has a second for its commit. One that had come in time got that too | It gets 150 ms |
 | 4,000,088,041,682 and two more | A replica filled its own disk | [A backlog](bugs/a-backlog-filled-a-small-disk.md) | |
 | 4,000,088,066,714 | A resume got `unavailable` after 4.8 s | The table had no room for its next token | Open. It is the known issue of a resume that finds no room |
-| 4,000,088,083,732 and 4,000,088,083,783 | A resume paused for 42 s. The cancel of an unlogged answer got `busy` | Disks of 256 KiB. The judge takes every answer to have its reservation, and every served ID a record | Open. Both pass on 79065967, whose rules leave less in reserve |
+| 4,000,088,083,732 and 4,000,088,083,783 | A resume paused for 42 s. The cancel of an unlogged answer got `busy` | Disks of 256 KiB. The judge takes every answer to have its reservation, and every served ID a record | Both pass on 79065967, whose rules leave less in reserve. [A resume now reserves again](bugs/a-resume-had-no-reservation.md), and the cancel is open |
 | 500,088,102,263 | A cancel got 503, 0.38 s after a zone's loss | Four elections, with round trips of a third of their timeout | Open, and known |
 
 In four more, the simulator demanded what the contract does not:

@@ -26,7 +26,7 @@ Writing into a file that already has its blocks would save a journal commit: 0.1
 
 ## Snapshots
 
-A table can be read whole only while nothing is applied to it, and a leader must not stop.
+A table could be read whole only while nothing was applied to it, and a leader must not stop. [Views have since replaced what follows](id-table-snapshots.md).
 
 | Option | Why not |
 |---|---|
@@ -84,4 +84,4 @@ With `--rate 30000 --fault kill`, the longest wait after a leader's death was 70
 - Snapshots are not paced. That is probably the last row's p99.
 - Shards that share a volume each count all its free room as their own.
 - A sector that cannot be read ends the process at its start, and does not count as damage.
-- No test cuts real power. The order of the syncs in `disk/directory.rs` rests on reading it.
+- No test cuts real power. [One run has](id-table-snapshots.md#a-real-loss-of-power).

@@ -34,7 +34,7 @@ Those runs were of 20 s of table time. One of 100 s, with 550,000 records, took 
 **The roofline.** A stream is touched once in 33 ms, so its record and its log's end are in no cache, and nor are their pages' addresses. The bare vectors show what one such miss costs when misses overlap freely.
 A token here has four or five lines of record and one of log, and `perf` puts most of its time in those two prefetches. So it is four to eight times that floor.
 
-**Not tried.** The last few tokens could wait in the lease's slot, which lies beside its gateway's other slots. Then only one append in eight would touch the record and the log.
+**[Built since](id-table-snapshots.md).** The last few tokens could wait in the lease's slot, which lies beside its gateway's other slots. Then only one append in eight would touch the record and the log.
 Every reader of a log, and the snapshot, would have to join two pieces. Huge pages for the records would also help.
 
 ## In the gateway

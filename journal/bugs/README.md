@@ -484,3 +484,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An expected failure that passed on a fast machine](an-expected-failure-that-passed-on-a-fast-machine.md)
 - [A budget that gpt-oss ignored](a-budget-that-gpt-oss-ignored.md)
 - [A moved block kept an earlier request's bytes](a-moved-block-kept-earlier-bytes.md)
+- [A starved gateway let an old cancel end a reused ID](a-starved-gateway-let-an-old-cancel-end-a-reused-id.md)
+- [Commits were timed from the one before](commits-were-timed-from-the-one-before.md)
+- [A new leader left its followers behind](a-new-leader-left-its-followers-behind.md)
+- [A resume had no reservation](a-resume-had-no-reservation.md)

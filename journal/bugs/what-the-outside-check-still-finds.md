@@ -38,6 +38,6 @@ And it blamed a stream's break on the gateway that had started since the kill.
 
 An independent check found those changes too wide, and they were narrowed: only a cancel that may have hit the resumed answer counts, and the ID is tried at 58 s too.
 `long-freeze` and `long-reused-ids` then ran once more, on two shared cores, with stalls of up to 5 s. They broke F6, C1 and D3 by their timing, and C7 once: a cancel that had lain in a frozen gateway for 101 s ended a later use of its ID, 1.4 s after the thaw.
-By the source, a gateway takes itself to have caught up 0.8 s after a pause, however little it has run. That is open. Counting that time by ticks is the fix to try.
+By the source, a gateway takes itself to have caught up 0.8 s after a pause, however little it has run. That [has been fixed](a-starved-gateway-let-an-old-cancel-end-a-reused-id.md).
 
 `--lies` and a second fresh seed have not been run to their end.
