@@ -38,12 +38,10 @@ The first row is `--mix fixed --input-tokens 100 --output-tokens 2000 --concurre
 So a worker takes about half as much CPU again for chat. The profile is flat. A request has more messages, and each wakes a process. The worker also has a tick of its own beside the engine's steps.
 And it keeps its own table of what is cached, from the engine's reports, which adds 37 bytes a page. Fleets of thousands have not been run with it.
 
-With 1,024 streams the first version took 1.7 µs a token, even with no allocation for a token. Asking for the streams and their logs' ends before a report is read is the only change to that path since.
+With 1,024 streams the first version took 1.7 µs a token, even with no allocation for a token. It now asks for the streams and their logs' ends before it reads a report. That was not measured apart from other changes.
 The table of what is cached was first two hash maps, which took 12% of the workers' CPU in the row of short answers. It is now an array and a table of its slots, allocated at the start.
 
 ## What real processes found
-
-The simulator had none of these.
 
 - The worker announced the longest context as its own, which overrode a gateway's default.
 - A prefill with a fixed role fetched prefixes, though nobody checks that its NIC can be reached.
