@@ -250,7 +250,10 @@ impl<M: Memory> Node<M> {
             asked = *promise;
         }
         self.sidecar.call(now, caller, call);
-        asked.into_iter().for_each(|it| self.engine.asked(it, &mut self.sidecar));
+        if let Some(promise) = asked {
+            self.engine.asked(promise, &mut self.sidecar);
+            self.worker.handle_link_load(now, self.sidecar.link(now));
+        }
     }
 
     /// An idle worker is not woken for its ticks, so it has one before it is asked anything.

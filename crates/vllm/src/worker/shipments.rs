@@ -14,9 +14,14 @@ use baton_protocol::{
 use super::{Action, Job, Order, Outbox, TICK, Tier};
 use crate::LinkLoad;
 
+/// A short prompt is computed before its decode has asked for it, above all behind a busy link.
+const ASK_WAIT_MAX: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Shipments {
     pub(super) block_tokens: usize,
+    /// The sidecar reports each ask at once. One that is polled may send a prompt's pages unseen.
+    pub(super) sees_every_ask: bool,
     backlog: Backlog<Owner>,
     prompts: BTreeMap<Owner, Prompt>,
     link: LinkLoad,
@@ -31,6 +36,8 @@ struct Prompt {
     /// Once it is staged, the names of its blocks.
     staged: Option<Arc<[BlockHash]>>,
     was_asked_for: bool,
+    /// If nobody has asked for it by then.
+    unwanted_at: Duration,
     /// Its job, and the first block that is spare once its pages have left.
     spare: Option<(Job, u32)>,
 }
@@ -79,11 +86,15 @@ impl Shipments {
 
     pub(super) fn staged(
         &mut self,
+        now: Duration,
         owner: Owner,
         blocks: Arc<[BlockHash]>,
         spare: Option<(Job, u32)>,
     ) {
-        self.prompts.entry(owner).and_modify(|it| (it.staged, it.spare) = (Some(blocks), spare));
+        if let Some(prompt) = self.prompts.get_mut(&owner) {
+            prompt.unwanted_at = now + ASK_WAIT_MAX * u32::from(self.sees_every_ask);
+            (prompt.staged, prompt.spare) = (Some(blocks), spare);
+        }
     }
 
     /// Those of each prompt that has been computed, and has yet to leave.
@@ -100,7 +111,9 @@ impl Shipments {
     pub(super) fn follow(&mut self, now: Duration, link: LinkLoad, outbox: &mut Outbox) {
         for (&owner, prompt) in &mut self.prompts {
             prompt.was_asked_for |= prompt.pages_left(&link).is_some();
-            if let Some(pages) = prompt.pages_left(&link).or(prompt.staged.is_some().then_some(0)) {
+            let is_over =
+                prompt.staged.is_some() && (prompt.was_asked_for || now >= prompt.unwanted_at);
+            if let Some(pages) = prompt.pages_left(&link).or(is_over.then_some(0)) {
                 self.backlog.update(owner, owner, pages);
             }
         }

@@ -88,3 +88,15 @@ fn a_prompt_that_another_worker_keeps_is_spare_only_once_its_pages_have_left() {
         assert_eq!([is_told(asked), is_told(&[])], [false, is_spare]);
     }
 }
+
+#[test]
+fn pages_that_are_staged_before_they_are_asked_for_still_count_for_a_second() {
+    let mut worker = worker(Role::Prefill);
+    worker.engine_found(Engine { waits_for_orders: true, ..engine(256) });
+    assert!(is_admitted(&mut worker, prompt(1, 1, 900)));
+    stage(&mut worker, 1);
+    for (now, link_time) in [(ms(999), ms(200)), (ms(1000), ms(0))] {
+        worker.handle_link_load(now, LinkLoad { page_time: ms(20), ..LinkLoad::default() });
+        assert_eq!(load(&worker).link_time, link_time);
+    }
+}
