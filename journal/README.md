@@ -221,6 +221,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Elastic roles with vLLM](elastic-roles-with-vllm.md)
 - [Streams on any engine](streams-on-any-engine.md)
 - [The fake model as an engine](the-fake-model-as-an-engine.md)
+- [Prompts on any engine](prompts-on-any-engine.md)
 - [One page protocol, under faults](one-page-protocol.md)
 - [Data-parallel ranks, MLA and drafters](ranks-and-drafters.md)
 
