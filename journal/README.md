@@ -224,6 +224,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Prompts on any engine](prompts-on-any-engine.md)
 - [One page protocol, under faults](one-page-protocol.md)
 - [Data-parallel ranks, MLA and drafters](ranks-and-drafters.md)
+- [A draining worker hands its cache on](a-draining-worker-hands-its-cache-on.md)
 
 ## Bugs
 
