@@ -150,6 +150,14 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The gateway tells each request's story](the-gateway-tells-the-story.md)
 - [The image is still unbuilt](the-image.md)
 
+### Details that the manual leaves out
+
+- [Details of the API](details-of-the-api.md)
+- [Details of tool calls and grammars](details-of-tools-and-grammars.md)
+- [Details of batch work, limits, bills and keys](details-of-tenants.md)
+- [Details of proxies, models and zones](details-of-operating.md)
+- [Details of the workload and the fault tests](details-of-the-workload.md)
+
 ### Tests and tools
 
 - [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
