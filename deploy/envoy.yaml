@@ -1,4 +1,4 @@
-# Envoy in front of Baton's gateways: `envoy -c deploy/envoy.yaml`. See docs/envoy.md.
+# Envoy in front of Baton's gateways: `envoy -c deploy/envoy.yaml`. See docs/proxies.md.
 static_resources:
   listeners:
     - name: clients

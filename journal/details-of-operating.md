@@ -11,7 +11,7 @@ If all share the cause, requests still reach them. Without the ID table, for exa
 |---|---|---|---|
 | workers, or room in [its usage log](../docs/usage-log.md#when-the-disk-fails) | 503 | 503 | 503 if another is fitter |
 | a renderer that answers within 0.8 s | 503 | 503 | 503 if another is fitter |
-| the ID table, or [is too far from it](../docs/zone-failures.md#the-load-balancer) | 200 | 503 | 503 if another is fitter |
+| the ID table, or [is too far from it](#the-load-balancer) | 200 | 503 | 503 if another is fitter |
 | the workers or the renderer of one model among several | 200 | 503 if another is fitter | 503 if another is fitter |
 
 All three fail while a gateway starts or drains. A table that is busy, or not yet confirmed, fails none.

@@ -139,7 +139,7 @@ One that is refused, or ends before anything of its answer is written, gets none
 
 | Field | |
 |---|---|
-| `v` | the format's [version](../docs/usage-log.md#versions) |
+| `v` | the format's [version](#versions) |
 | `time` | in UTC, by the gateway's clock |
 | `event` | `first`, `progress` or `end` |
 | `gateway` | its `--name` |
