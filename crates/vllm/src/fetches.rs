@@ -214,7 +214,7 @@ impl Fetches {
     }
 
     /// The NIC has bound an attempt's ticket.
-    pub(crate) fn granted(&mut self, attempt: AttemptId, destination: Destination) {
+    pub(crate) fn bound(&mut self, attempt: AttemptId, destination: Destination) {
         if let Some((_, Fetch { source, names, extent: Extent::All(promise), .. })) =
             self.open.get(&attempt)
         {

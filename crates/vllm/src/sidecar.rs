@@ -263,7 +263,11 @@ impl<M: Memory> Sidecar<M> {
                 self.asks.follow(now, &event, outgoing, outbox);
                 outgoing.handle_event(now, event, &mut cache.pool, outbox);
             }
-            Event::Nic(event) => incoming.handle_event(now, event, cache, outbox),
+            Event::Nic(event) => {
+                if let Some((owner, it)) = incoming.handle_event(now, event, cache, outbox) {
+                    self.fetches.bound(owner.attempt, it);
+                }
+            }
             Event::NicReplaced => incoming.nic_replaced(now, cache, outbox),
         }
         self.settle(now);
@@ -289,9 +293,6 @@ impl<M: Memory> Sidecar<M> {
     pub fn poll_action(&mut self) -> Option<Action> {
         while let Some(action) = self.outbox.actions.pop_front() {
             match action {
-                transfer::Action::Reply(ENGINE, Reply::Granted { attempt, destination }) => {
-                    self.fetches.granted(attempt, destination);
-                }
                 transfer::Action::Reply(ENGINE, Reply::Progress { attempt }) => {
                     self.fetches.progressed(attempt);
                 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use baton_gateway::{Action, Chat, ClientId, Code, Cursor, LinkId, TextWeights, Update};
 use baton_protocol::{
-    AttemptId, Call, Capabilities, Failure, Finish, ParkedLog, Priority, Refusal, Reply, Reserve,
-    Role, Run, Step, Tenant, TokenId, WorkerInfo,
+    AttemptId, Call, Capabilities, Failure, Finish, Grant, ParkedLog, Priority, Refusal, Reply,
+    Reserve, Role, Run, Step, Tenant, TokenId, WorkerInfo,
 };
-use baton_sim::rig::{Lone, chat, destination, id_of, member};
+use baton_sim::rig::{Lone, chat, id_of, member};
 
 /// A gateway whose links to these nodes are all up.
 fn gateway_among(nodes: &[(&str, Role)]) -> Lone {
@@ -192,8 +192,8 @@ fn begin_stream(
     decode: LinkId,
     Reserve { attempt, tokens, .. }: Reserve,
 ) -> LinkId {
-    let (now, destination) = (Duration::ZERO, destination(tokens as usize));
-    gateway.handle_reply(now, decode, Reply::Granted { attempt, destination });
+    let (now, grant) = (Duration::ZERO, Grant::default());
+    gateway.handle_reply(now, decode, Reply::Granted { attempt, grant });
     let Some(Action::Call(source, _)) = gateway.poll_actions().next() else { panic!("no order") };
     gateway.handle_reply(now, source, Reply::Accepted { attempt, cached_tokens: 0 });
     let run = Run { attempt, position: tokens, count: 1, finish: None };
@@ -249,8 +249,8 @@ fn a_stream_that_a_duplicate_has_detached_goes_before_new_requests() {
                 Call::Reserve(Reserve { attempt, .. }) if now < Duration::from_secs(10) => {
                     Reply::Refused { attempt, refusal: Refusal::Busy }
                 }
-                Call::Reserve(Reserve { attempt, tokens, .. }) => {
-                    Reply::Granted { attempt, destination: destination(tokens as usize) }
+                Call::Reserve(Reserve { attempt, .. }) => {
+                    Reply::Granted { attempt, grant: Grant::default() }
                 }
                 Call::Prefill(order) => {
                     assert_eq!(order.priority, Priority::Running);

@@ -14,8 +14,8 @@ pub use self::directory::{CacheOffer, DIRECTORY_FROM_TOKENS, Entry, Location};
 pub use self::info::{Capabilities, WorkerInfo};
 pub use self::load::{BatchLoad, Load};
 pub use self::orders::{
-    Destination, Detach, FirstTokenLimit, Prefill, Priority, Promise, Reserve, Sequence, Standing,
-    Urgency,
+    Destination, Detach, FirstTokenLimit, Grant, Prefill, Priority, Promise, Reserve, Sequence,
+    Standing, Urgency,
 };
 pub use self::replies::{Failure, ParkedLog, Refusal, Reply, Run, Step, Suspect};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_pool::{Incarnation, Key, Ticket};
+use baton_pool::Ticket;
 use baton_transport::verbs::Epoch;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -94,11 +94,11 @@ pub struct Prefill {
     #[serde(with = "packed")]
     #[cbor(n(8), with = "packed")]
     pub blocks: Vec<BlockHash>,
-    /// The worker at the destination, if the pages that it holds may be fetched from it.
+    /// Its decode, if the pages that it holds may be fetched from it.
     #[n(9)]
     pub may_fetch_from: Option<NodeId>,
     #[n(10)]
-    pub destination: Destination,
+    pub grant: Grant,
     /// As in [`Sampling`]. It may share its pass with another choice of its request.
     #[n(15)]
     pub choice: Option<u8>,
@@ -200,27 +200,26 @@ pub struct Detach {
     pub priority: Priority,
 }
 
-/// Where an attempt's pages go, and the right to write them there. A gateway only passes it on.
+/// What a decode has of a sequence that it has admitted. A gateway passes it on to the prefill.
+#[derive(Clone, Debug, Default, Encode, Decode, Deserialize)]
+pub struct Grant {
+    /// Where its sidecars take calls, and where its pages are to be written.
+    #[cbor(n(0), with = "text")]
+    pub location: Arc<str>,
+    /// It has this many of the sequence's first pages already.
+    #[n(1)]
+    pub held_pages: u32,
+}
+
+/// Where pages go, and the right to write them there. Only sidecars see it.
 #[derive(Clone, Debug, Encode, Decode, Deserialize)]
 pub struct Destination {
-    /// From a worker that [pulls](crate::Capabilities::pulls), where the pages that it holds can be asked for.
     #[cbor(n(0), with = "text")]
     pub nic: Arc<str>,
     #[n(1)]
     pub epoch: Epoch,
     #[n(2)]
     pub ticket: Ticket,
-    /// The receiver has this many of the sequence's first pages already. The ticket is for the rest.
-    #[n(3)]
-    pub held_pages: u32,
-}
-
-impl Destination {
-    /// The grant of a worker that [pulls](crate::Capabilities::pulls). It lets nobody write anything.
-    pub fn nowhere() -> Self {
-        let ticket = Ticket { incarnation: Incarnation(0), key: Key([0; 16]), pages: Vec::new() };
-        Self { nic: "".into(), epoch: Epoch(0), ticket, held_pages: 0 }
-    }
 }
 
 /// A worker that is short of room refuses the lowest first.

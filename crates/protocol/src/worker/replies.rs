@@ -9,7 +9,7 @@ use serde::Deserialize;
 use super::directory::{CacheOffer, Entry, Location};
 use super::info::WorkerInfo;
 use super::load::Load;
-use super::orders::Destination;
+use super::orders::Grant;
 use crate::{
     AttemptId, BlockHash, BodyDigest, Finish, Logprobs, NodeId, Tenant, TokenId, packed, text,
 };
@@ -39,7 +39,7 @@ pub enum Reply {
         #[n(0)]
         attempt: AttemptId,
         #[n(1)]
-        destination: Destination,
+        grant: Grant,
     },
     /// To a [`crate::Prefill`]: the pages will be staged. To a [`crate::Call::SendPages`] under a promise:
     /// they all exist now.

@@ -102,7 +102,7 @@ impl Lender {
         (owner, reserve): (Owner, Reserve),
         (prefill, decode): (&Prefill, &mut Decode),
         outbox: &mut Outbox,
-    ) -> Result<protocol::Destination, Refusal> {
+    ) -> Result<protocol::Grant, Refusal> {
         let for_others = || prefill.admitted().filter(|it| !decode.has(it.owner));
         if for_others().any(|it| it.is_suspect)
             || (reserve.priority == Priority::New && needs_the_machine(now, prefill))

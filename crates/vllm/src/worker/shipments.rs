@@ -177,9 +177,9 @@ impl Shipments {
     /// A page is one of the engine's blocks. Its last is always sent.
     fn shipment(&self, order: &protocol::Prefill) -> Shipment {
         let block_tokens = self.block_tokens.max(1);
-        let held_pages = order.destination.held_pages as usize * BLOCK_TOKENS / block_tokens;
+        let held_pages = order.grant.held_pages as usize * BLOCK_TOKENS / block_tokens;
         let pages = order.tokens.len().div_ceil(block_tokens).saturating_sub(held_pages).max(1);
-        let slow_path = self.link.slow_paths.get(Tier::read_location(&order.destination.nic).1);
+        let slow_path = self.link.slow_paths.get(Tier::read_location(&order.grant.location).1);
         let slow_path_time = slow_path.map(|&(time, ahead)| time * (ahead + pages) as u32);
         Shipment { pages, held_pages, page_time: self.link.page_time, slow_path_time }
     }

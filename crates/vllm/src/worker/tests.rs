@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, Detach, Failure, Finish, NodeId, Prefill,
-    Priority, RequestKey, Reserve, Run, Sampling, StreamId, Tenant, TokenId,
+    AttemptId, BlockHash, BodyDigest, Detach, Failure, Finish, Grant, NodeId, Prefill, Priority,
+    RequestKey, Reserve, Run, Sampling, StreamId, Tenant, TokenId,
 };
 
 use super::*;
@@ -109,7 +109,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         choice: None,
         scores: None,
         attachments: None,
-        destination: Destination::nowhere(),
+        grant: Grant::default(),
     })
 }
 

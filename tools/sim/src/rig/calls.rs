@@ -6,7 +6,7 @@ use baton_model::pages_for;
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_protocol::table::StreamId;
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, Prefill, Priority, RequestKey, Reserve,
+    AttemptId, BlockHash, BodyDigest, Destination, Grant, Prefill, Priority, RequestKey, Reserve,
     Sampling, Tenant, TokenId,
 };
 use baton_transport::verbs::Epoch;
@@ -61,7 +61,7 @@ pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
         due_in: Duration::from_millis(650),
         tokens: tokens.to_vec(),
         blocks: blocks_of(tokens),
-        destination: Destination::nowhere(),
+        grant: Grant::default(),
     }
 }
 
@@ -70,5 +70,5 @@ pub fn destination(tokens: usize) -> Destination {
     let page = |id| Page { id: PageId(id as u32), generation: Generation(0) };
     let pages = (0..pages_for(tokens)).map(page).collect();
     let ticket = Ticket { incarnation: Incarnation(0), key: Key([0; 16]), pages };
-    Destination { nic: "nowhere".into(), epoch: Epoch::NONE, ticket, held_pages: 0 }
+    Destination { nic: "nowhere".into(), epoch: Epoch::NONE, ticket }
 }

@@ -24,12 +24,12 @@ fn conversation(tenant: u8, length: usize) -> (Vec<TokenId>, Vec<BlockHash>) {
     (tokens, blocks)
 }
 
-fn grant(decode: &mut Worker, attempt: u8, tenant: u8, length: usize) -> Destination {
+fn grant_of(decode: &mut Worker, attempt: u8, tenant: u8, length: usize) -> Grant {
     let Call::Reserve(usual) = reserve(attempt, tenant) else { unreachable!() };
     let (tokens, blocks) = (length as u32, conversation(tenant, length).1);
     decode.call(NOW, GATEWAY, Call::Reserve(Reserve { tokens, blocks, ..usual }));
     let granted = actions(decode).into_iter().find_map(|action| match action {
-        Action::Reply(_, Reply::Granted { destination, .. }) => Some(destination),
+        Action::Reply(_, Reply::Granted { grant, .. }) => Some(grant),
         _ => None,
     });
     granted.unwrap()
@@ -38,7 +38,7 @@ fn grant(decode: &mut Worker, attempt: u8, tenant: u8, length: usize) -> Destina
 /// It has answered a prompt of 2,000 tokens with 96.
 fn decode_after_a_turn(tier_tokens: u64) -> Worker {
     let mut decode = with_a_tier(Role::Decode, tier_tokens);
-    assert_eq!(grant(&mut decode, 1, 0, 2000).held_pages, 0);
+    assert_eq!(grant_of(&mut decode, 1, 0, 2000).held_pages, 0);
     decode.call(NOW, GATEWAY, pull(1, &[]));
     decode.handle(NOW, Job(1), Event::Tokens(vec![TokenId(0); 96], Some(Finish::Stop)));
     decode.report(NOW, cached(tier_tokens > 0, 0, &conversation(0, 2080).1));
@@ -48,18 +48,18 @@ fn decode_after_a_turn(tier_tokens: u64) -> Worker {
 #[test]
 fn a_decode_offers_a_conversation_and_its_answer_to_that_tenant_alone() {
     for (tier_tokens, tenant, tokens) in [(20_000, 0, 2080), (20_000, 1, 0), (0, 0, 0)] {
-        let destination = grant(&mut decode_after_a_turn(tier_tokens), 2, tenant, 2200);
-        assert_eq!(destination.held_pages as usize * BLOCK_TOKENS, tokens);
+        let grant = grant_of(&mut decode_after_a_turn(tier_tokens), 2, tenant, 2200);
+        assert_eq!(grant.held_pages as usize * BLOCK_TOKENS, tokens);
     }
 }
 
 #[test]
 fn a_prefill_with_a_tier_counts_on_and_asks_for_what_the_decode_holds() {
     for has_tier in [true, false] {
-        let destination = grant(&mut decode_after_a_turn(20_000), 2, 0, 2200);
+        let grant = grant_of(&mut decode_after_a_turn(20_000), 2, 0, 2200);
         let Call::Prefill(usual) = prompt(2, 0, 30_000) else { unreachable!() };
         let ((tokens, blocks), may_fetch_from) = (conversation(0, 2200), Some(NodeId(1)));
-        let order = Prefill { tokens, blocks, destination, may_fetch_from, ..usual };
+        let order = Prefill { tokens, blocks, grant, may_fetch_from, ..usual };
         let mut prefill = with_a_tier(Role::Prefill, 20_000 * u64::from(has_tier));
         prefill.call(NOW, GATEWAY, Call::Prefill(order));
         let (mut cached, mut asked) = (None, None);
@@ -82,14 +82,14 @@ fn a_prefill_with_a_tier_counts_on_and_asks_for_what_the_decode_holds() {
 fn a_prefix_is_not_fetched_over_a_way_that_is_slower_than_computing_it() {
     for (link_ms, way_ms, is_fetched) in [(30, None, true), (34, None, false), (1, Some(34), false)]
     {
-        let destination = grant(&mut decode_after_a_turn(20_000), 2, 0, 2200);
+        let grant = grant_of(&mut decode_after_a_turn(20_000), 2, 0, 2200);
         let Call::Prefill(usual) = prompt(2, 0, 30_000) else { unreachable!() };
         let ((tokens, blocks), may_fetch_from) = (conversation(0, 2200), Some(NodeId(1)));
         let mut prefill = with_a_tier(Role::Prefill, 20_000);
         let slow_paths = way_ms.into_iter().map(|it| ("nic".into(), (ms(it), 0))).collect();
         let link = LinkLoad { page_time: ms(link_ms), slow_paths, ..LinkLoad::default() };
         prefill.handle_link_load(NOW, link);
-        let order = Prefill { tokens, blocks, destination, may_fetch_from, ..usual };
+        let order = Prefill { tokens, blocks, grant, may_fetch_from, ..usual };
         prefill.call(NOW, GATEWAY, Call::Prefill(order));
         let asks = actions(&mut prefill).into_iter().find_map(|action| match action {
             Action::Order(Order::Start(_, Request::Prefill { holder, .. })) => {
