@@ -488,3 +488,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Commits were timed from the one before](commits-were-timed-from-the-one-before.md)
 - [A new leader left its followers behind](a-new-leader-left-its-followers-behind.md)
 - [A resume had no reservation](a-resume-had-no-reservation.md)
+- [Links that flap put off a refusal](links-that-flap-put-off-a-refusal.md)

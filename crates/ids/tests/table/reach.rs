@@ -158,6 +158,21 @@ fn a_cancel_ends_a_request_whose_open_has_long_been_on_its_way() {
     assert_eq!(fleet.events_after(0, ms(150)), revoked(id("a"), Error::Cancelled));
 }
 
+/// Otherwise each would put a refusal off, until that came too late for a cancel that it had missed.
+#[test]
+fn links_that_break_as_soon_as_they_are_made_do_not_keep_the_table_in_reach() {
+    let mut fleet = Fleet::new(3);
+    let now = fleet.now;
+    (0..3).for_each(|ordinal| fleet.client(0).handle_link_down(now, ordinal));
+    fleet.pass(ms(100));
+    let now = fleet.now;
+    (0..3).for_each(|ordinal| fleet.client(0).handle_link_up(now, ordinal));
+    fleet.settle();
+    assert!(fleet.is_in_reach());
+    (0..3).for_each(|ordinal| fleet.client(0).handle_link_down(now, ordinal));
+    assert!(!fleet.is_in_reach());
+}
+
 #[test]
 fn links_that_break_leave_the_table_in_reach_for_as_long_as_silent_ones_would() {
     let mut fleet = Fleet::new(3);
