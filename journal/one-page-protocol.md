@@ -52,9 +52,23 @@ The exhaustive check has to bound those retries. To the fence such a ticket is o
 The first port counted another number of states in each run, so it took unlike states for the same, and could have missed some. It did not see which streams were in a step, or in which order they had joined.
 A state's fingerprint now includes the steps that are to come.
 
+## Recovery, before and after
+
+`baton sim --failure F --seed 7101 --duration 30 --drain 20 --load 0.8`, one run each, with 6509b537's worker and then with this one. Each run has 2,293 requests.
+
+| Failure | Within the SLO | Longest pause of a stream |
+|---|---|---|
+| `machine-loss` | 100%, 100% | 814 ms, 633 ms |
+| `prefill-crash` | 100%, 100% | 65 ms, 80 ms |
+| `cancel-race` | 100%, 100% | 34 ms, 42 ms |
+| `pool-full` | 100%, 100% | 35 ms, 42 ms |
+| `pause` | 46.9%, 47.0% | 32 ms, 47 ms |
+
+Under `pause`, four requests now get `unavailable`, and none did. Every first token or error came within its 5 s. The cause was not looked for.
+
 ## What went with the push
 
-- `Migrate`, `SendPrefix`, `Withdraw`, and six capability flags that no longer vary.
+- `Migrate`, `SendPrefix`, `Withdraw`, the ticket in a grant, and six capability flags that no longer vary.
 - Loads from host memory that were joined to a ticket, or forwarded as they came.
 - **Sending a prefill only its prompt's suffix.** A vLLM needs every token, so only the fake model gained by it. A turn of 8,100 tokens now sends prefill all of them, where it sent 2,148.
   The fake engine's decode is still sent none.
