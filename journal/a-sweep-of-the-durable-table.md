@@ -65,3 +65,20 @@ Three ran at once on six cores of a busy machine, and nearly all of their second
 | The network, or every process, stops for 10 s | 10.1 s | 10 to 12 s |
 
 These had 1 to 42 void seconds each, so only the pause of the network is a valid timing. A stop of every node with SIGTERM was not repeated.
+
+## With views and tails
+
+These ran on dd9c7720, with the tests' profile on a very busy machine.
+
+**Seeds.** 8,000 fresh seeds of the replicas' own simulation passed. So did 700 of the table's kind and 250 that use IDs again. Of 900 of the disks' kind, 4,000,099,000,020 failed, with a lease that was lost "without cause".
+Its gateway was cut off from every replica for 7.5 s of a 10 s lease, and its last renewal before that was waiting for syncs of 300 ms. So it rightly stopped. The judge does not allow for slow disks there, and was not changed.
+
+| The four that were open | Now |
+|---|---|
+| 4,000,088,066,714 and 500,088,102,263 | They pass, though their causes remain |
+| 4,000,088,083,732 | It fails later, where [P5 and the judge disagree](bugs/a-resume-had-no-reservation.md) |
+| 4,000,088,083,783 | It still fails. To confirm that cancel with no room, each lease would have to keep its last few unlogged endings. That is one more mechanism, for a `busy` that the manual allows |
+
+**The twelve events** ran again, with the fake model, since the stand-in for a sampling engine no longer speaks the workers' protocol. None lost an answer, or gave a second text, a second bill, a served cancel or a wrong token.
+Refusals ended 1 to 2 s after a kill, 10 to 11 s after a pause of 10 s, and 32 s after every node had SIGTERM. After the power cut the last came at 68 s, which was not traced. The runs had 3 to 63 void seconds each, so they prove little about time.
+A blip of the network ended none of 191 streams, with no void second. A resume after a restart of `baton up` was served.
