@@ -157,6 +157,18 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Details of batch work, limits, bills and keys](details-of-tenants.md)
 - [Details of proxies, models and zones](details-of-operating.md)
 - [Details of the workload and the fault tests](details-of-the-workload.md)
+- [Details of real models](details-of-real-models.md)
+- [Details of settings](details-of-settings.md)
+- [Details of deploying](details-of-deploying.md)
+- [Details of metrics](details-of-metrics.md)
+- [Details of RDMA](details-of-rdma.md)
+- [Details of other engines](details-of-integrating.md)
+- [Details of testing](details-of-testing.md)
+- [Details of model support](details-of-model-support.md)
+- [Details of safety](details-of-safety.md)
+- [Details of the ID table](details-of-id-table.md)
+- [Details of the connector](details-of-vllm.md)
+- [Details of the known issues](details-of-known-issues.md)
 
 ### Tests and tools
 
@@ -207,6 +219,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Copies that no step waits for](asynchronous-copies.md)
 - [A table that stayed down](a-table-that-stayed-down.md)
 - [The main job in three versions](the-main-job-in-three-versions.md)
+- [Results before the one worker](results-before-the-one-worker.md)
 - [Results of earlier versions](results-of-earlier-versions.md)
 - [A zone is lost](a-zone-is-lost.md)
 - [Why resumes failed or paused after a zone's loss](resumes-after-a-zone-is-lost.md)

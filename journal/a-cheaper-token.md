@@ -62,7 +62,7 @@ it holds for one compiler, and goes stale without a word whenever the code chang
 
 ## On a quiet machine
 
-**Every goal was missed.** These are medians of [three runs in turns](../docs/results.md#what-a-token-and-a-long-prompt-cost) at f7aa530, over 1d4374e's. That commit also has models, classes, zones and limits on tokens.
+**Every goal was missed.** These are medians of [three runs in turns](results-before-the-one-worker.md#what-a-token-and-a-long-prompt-cost) at f7aa530, over 1d4374e's. That commit also has models, classes, zones and limits on tokens.
 
 | | Before | Plain | With a profile | Goal |
 |---|---|---|---|---|

@@ -55,5 +55,5 @@ This changes the verdict only above 160,000 tokens.
 
 ## On a quiet machine
 
-At ef8a0c1 the gateway costs 0.58 of 1d4374e's, and the fleet 0.81 ([the runs](../docs/results.md#what-a-token-and-a-long-prompt-cost)). With four gateways those are 0.56 and 0.78.
+At ef8a0c1 the gateway costs 0.58 of 1d4374e's, and the fleet 0.81 ([the runs](results-before-the-one-worker.md#what-a-token-and-a-long-prompt-cost)). With four gateways those are 0.56 and 0.78.
 The loss in overload above did not repeat: one gateway serves twice as many of 1,500 a second. But it serves fewer of 3,000, on only four of its eight cores.

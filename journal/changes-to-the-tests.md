@@ -259,7 +259,7 @@ These stay.
 
 | It excuses | Why that is right |
 |---|---|
-| A hang at a gateway that has lost power, if nothing was overdue by then | The promises bind a running gateway. The hang is [a known issue](../docs/known-issues.md#requests-that-hang-or-pause), with a test |
+| A hang at a gateway that has lost power, if nothing was overdue by then | The promises bind a running gateway. The hang is [a known issue](../docs/known-issues.md), with a test |
 | `busy` before a token, in parts that overload their fleet | P5 asks for it. The parts on shares demand that a modest tenant is served |
 | In `replays`, a retry from the start is generated again | It must be the same answer. Only a resume is promised not to be made again, and that is checked |
 | In `pause`, `unavailable` before a token | P5 asks for it within 5 s, and the writes are held for 10 |

@@ -17,7 +17,7 @@ The only ones refused had been written to quote their format's tags.
 | A call that was not strict, lacked a required argument and had 16 nulls was too costly to read | It passes |
 
 Of 6,000 random tagged unions at 173c869, none was changed. 218 were errors, each with a value before its tag.
-The last mend has a cost: under a root `$ref`, a null beside a missing argument is now [an error](../docs/known-issues.md#answers-that-fail).
+The last mend has a cost: under a root `$ref`, a null beside a missing argument is now [an error](../docs/known-issues.md).
 
 A real vLLM was made to write two calls, in Qwen3's XML and in Hermes, and `max_tokens` took 16 values. Chats, messages and responses, whole and streamed, had the same text and arguments,
 except that a whole message has a cut-off call as text. No cut-off call was closed, or had whole JSON.
@@ -49,7 +49,7 @@ A greedy answer was compared with one plain vLLM's. For a sampled one, that vLLM
 | Pages in use or quarantined afterwards | 0 | 0 |
 
 - One request with a new salt reported 256 cached tokens. Its gateway's log shows that its transfer failed, and the count is that of the last prefill, which could find the first one's blocks.
-  The same text under four more tenants and salts showed none. It is [a known issue](../docs/known-issues.md#needless-errors-about-request-ids).
+  The same text under four more tenants and salts showed none. It is [a known issue](../docs/known-issues.md).
 - One stream lost its gateway 4 s after a decode's vLLM was killed. Its retries got `unavailable`, or `busy`.
 - One long prompt got `busy` 14 times in 42 s, for most of which a decode was down.
 - One sampled answer could not be scored. A token that is part of a letter has empty `bytes`, as in plain vLLM, so its id was not known.

@@ -33,7 +33,7 @@ None had a wrong token, gap, false 200, lost cancel, hang or lost page, or cache
 By their message and their common end, they joined its wait. That wait is older than 8b5e404, but this seed was not run there.
 
 **F3.** All three seeds have pools of 500 pages. At b8219c3 the refusals came 10.1 to 14.9 s after the last fault, for prompts of 900 to 3,100 tokens. New prompts are short by then, so these were the overload's clients, retrying.
-That is [the known issue](../docs/known-issues.md#unfair-refusals), which shares of all the pools did not mend.
+That is [the known issue](../docs/known-issues.md), which shares of all the pools did not mend.
 
 ## The old bugs
 

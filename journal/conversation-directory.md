@@ -31,7 +31,7 @@ because a prefix that was there already may belong to another conversation too. 
 
     baton sim --seed 1 --trace claude-code-262k.jsonl --prefill 3 --decode 11 --duration 900 --warmup 400 --drain 20
 
-One run each. All but the first used a build that touches no page's bytes, so they **checked no token**. [The results](../docs/results.md#agents-and-large-fleets) have the checked runs.
+One run each. All but the first used a build that touches no page's bytes, so they **checked no token**. [The results](results-before-the-one-worker.md#agents-and-large-fleets) have the checked runs.
 
 | 14 machines, no host memory | Good, % | Hits, % | Machines in passes |
 |---|---|---|---|

@@ -38,7 +38,7 @@ It sends its health checks through a port of its own, 127.0.0.1:8079, so that a 
 
 ## Ending a silent gateway's requests
 
-nginx checks no health, and nor does the old process after a reload of HAProxy. So the clients of a gateway that freezes or loses power [can wait for four hours](../docs/known-issues.md#requests-that-hang-or-pause). Run this beside the proxy, with every gateway's address:
+nginx checks no health, and nor does the old process after a reload of HAProxy. So the clients of a gateway that freezes or loses power [can wait for four hours](../docs/known-issues.md). Run this beside the proxy, with every gateway's address:
 
 ```sh
 sudo deploy/end-silent.sh 127.0.0.1:8000 127.0.0.1:8001
@@ -155,7 +155,7 @@ once any worker names its model. Scale each model's workers by its own series. A
 ## Measuring
 
 `baton bench` and `baton sim` take `--model-shares 70,20,8,2`, or a trace whose lines have a seed as their `model`. They deal `--prefill` and `--decode` among the models to match, and score each apart.
-`baton bench --extra 60..80=peak:1.5@1` overloads the model with seed 1, and `baton sim` has `--failure model-surge` and `model-loss`. [The results](../docs/results.md#several-models) have the figures.
+`baton bench --extra 60..80=peak:1.5@1` overloads the model with seed 1, and `baton sim` has `--failure model-surge` and `model-loss`. [The results](results-before-the-one-worker.md#several-models) have the figures.
 
 ## When pages cross
 

@@ -23,7 +23,7 @@ stream = client.chat.completions.create(model="baton-fake", messages=messages, s
 | Resource | Batch work may have | It gives that back |
 |---|---|---|
 | Steps | the rest of each, up to 93% of the inter-token objective. It has less as interactive streams fill from 70% of the pool to 85%, and almost none beside them for 20 s after interactive prompts have queued on that worker | at the next step |
-| Passes and links | a place in a queue that is under 0.4 s long, or 0.8 s for a tenant within its share | after the current pass. A prompt of under 1.3 s of passes keeps its deadline, and a longer one [may get a late `busy`](../docs/known-issues.md#requests-that-hang-or-pause) |
+| Passes and links | a place in a queue that is under 0.4 s long, or 0.8 s for a tenant within its share | after the current pass. A prompt of under 1.3 s of passes keeps its deadline, and a longer one [may get a late `busy`](../docs/known-issues.md) |
 | Pages | all but a sixteenth of a pool, or the largest recent interactive prompt if that is more. With no interactive traffic it has all | at once, but for a request that has yet to have its first token |
 | Workers' roles | those that interactive work needs for neither stage | within 0.1 s of interactive prompts queueing |
 | The cache | as much as any request. For ten minutes after an interactive prompt of 40,000 tokens, its pages are evicted first | |
@@ -71,7 +71,7 @@ With vLLM on six cores, `cargo xtask measure-classes --runs 2 --requests 6 --see
 ## What counts towards a token limit
 
 A token counts when it is first sent to a client, and a prompt counts with its answer's first token. So `max_tokens` and `n` cost nothing by themselves, and nor does a request that ends before its first token.
-An unstreamed answer counts all at once, when it is sent. While it is made, room is kept for it ahead of new requests. Once all its choices are complete, it waits until it fits within 110%, or has the minute to itself. So one that is larger than the limit [breaks it](../docs/known-issues.md#operating-a-fleet).
+An unstreamed answer counts all at once, when it is sent. While it is made, room is kept for it ahead of new requests. Once all its choices are complete, it waits until it fits within 110%, or has the minute to itself. So one that is larger than the limit [breaks it](../docs/known-issues.md).
 When a connection ends, what was never written to it is given back, by the same count as in [the usage log](../docs/usage-log.md). An event or an unstreamed answer that is cut off is not billed, but the part that was written still counts here, or a client that left the last byte unread would have no limit.
 A resume counts the tokens after its `Last-Event-ID`. A retry with none counts only what no earlier connection was sent, at any gateway. Duplicates that read an answer at once through two gateways count at both. Once an answer has begun, neither is refused for the limit.
 
@@ -212,7 +212,7 @@ A revoked key's open streams go on. To revoke every key, leave only a comment: a
 | `baton up` restarts a node | if a running node would take it, or it ends with a line that it had when `baton up` started, or is mounted as below, and a node that starts would take it too. Until then that node stays down, and `baton up` logs why |
 | A node starts | if it ends with a newline. It needs none if Kubernetes has mounted it, or it is mounted read-only from memory. Nor does a `--secret-file` whose last secret has at least 20 characters, if nobody has it open and its size is not a multiple of 1 KiB, which is where a full disk cuts a file |
 
-A node cannot see who has a file open if it is another user's, or on a network file system. Such a file needs its newline at a start too, and the node [may take its first lines](../docs/known-issues.md#operating-a-fleet) for the whole until the rest comes.
+A node cannot see who has a file open if it is another user's, or on a network file system. Such a file needs its newline at a start too, and the node [may take its first lines](../docs/known-issues.md) for the whole until the rest comes.
 The last line of a PEM block never needs a newline.
 
 ## A gateway's limits
@@ -253,7 +253,7 @@ A connection that carries answers is closed in only three more cases:
 - It makes HTTP/2 hold over 64 MiB beyond what its streams are charged.
 - It is *overdrawn*, which means that every tenant with an answer on it is at its limit, and all such connections hold over half of what the first row leaves of 384 MiB. The tenant that holds most loses its largest first.
   Bodies on their way do not count. From 12 MiB on, an overdrawn connection is sent a GOAWAY when it is next used.
-  From a quarter of the limit on, that GOAWAY waits for no client, and also turns away the requests that were on their way, cancels too: send those again. A flood on many hundreds of connections at once [can still reach the limit](../docs/known-issues.md#answers-that-fail).
+  From a quarter of the limit on, that GOAWAY waits for no client, and also turns away the requests that were on their way, cancels too: send those again. A flood on many hundreds of connections at once [can still reach the limit](../docs/known-issues.md).
 
 ## What is not defended
 

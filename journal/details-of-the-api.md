@@ -245,7 +245,7 @@ A function is strict only with `strict: true`. A response lists its tools by nam
 
 Reasoning comes whole, as `reasoning_text`, with no summary and no `encrypted_content`. With `truncation: "auto"`, vLLM cuts a prompt that does not fit.
 
-[The results](../docs/results.md#each-route-beside-one-plain-vllm) time each route beside one plain vLLM.
+[The results](results-before-the-one-worker.md#each-route-beside-one-plain-vllm) time each route beside one plain vLLM.
 
 ## Other clients
 
@@ -281,7 +281,7 @@ Vercel's AI SDK expects answers to be stored, so give it `providerOptions: { ope
 | P4 | A stream arrives in order, with no gaps and no duplicates, also across retries with the same request ID. |
 | P5 | An overloaded fleet refuses new requests as `busy`, and does not queue them without limit. At p99, `busy` comes within 2 s, and an admitted request's first token within 5 s. |
 
-- P1 holds when bits change on a link between nodes and, with the fake model, in any pool. A real engine's pages are checked only before their first use, which is [a known issue](../docs/known-issues.md#operating-a-fleet).
+- P1 holds when bits change on a link between nodes and, with the fake model, in any pool. A real engine's pages are checked only before their first use, which is [a known issue](../docs/known-issues.md).
 - P5 covers retries and faults. Within 5 s, or its [first-token objective](../docs/settings.md#latency-objectives) if that is longer, a request has a first token, committed and ready to deliver, or
   gets `busy` or `unavailable`. With a real engine or larger pages, that limit may be extended while the request's own prefill or transfer makes progress.
 - A tenant that asks for less than an equal share is served, however much another asks for. A tenant over its share first has new requests refused, and then its

@@ -156,7 +156,7 @@ a pass nor a failure, and after three such runs the claim is *unproven*. Any oth
 
 The two scenarios of a gateway's CPU start again at another rate until its core is 65 to 74% busy just before the fault, and only that run is judged. They give up after nine tries.
 
-Partitions, lost machines and the loss of etcd are tried [at full size](../docs/results.md#at-full-size) or by [the check from outside](../tools/check/README.md). This version has not met one-way partitions or wrong clocks on real machines.
+Partitions, lost machines and the loss of etcd are tried [at full size](results-before-the-one-worker.md#at-full-size) or by [the check from outside](../tools/check/README.md). This version has not met one-way partitions or wrong clocks on real machines.
 
 ## The tests can fail
 

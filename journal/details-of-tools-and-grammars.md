@@ -142,7 +142,7 @@ A `grammar` is in xgrammar's EBNF or Lark, and xgrammar matches it, as in plain 
 | Optional | Anywhere, once. In JSON it waits for the turn of an earlier required property whose name has the same first three letters |
 | Unlisted | After the required ones. Set `additionalProperties` to `false` to allow none |
 
-A model that would write them in another order is led to this one, which [can put a value under another name](../docs/known-issues.md#answers-that-differ-from-what-the-model-meant).
+A model that would write them in another order is led to this one, which [can put a value under another name](../docs/known-issues.md).
 
 ## Where an answer is narrower than its schema
 
@@ -166,9 +166,9 @@ A `grammar` or a structural tag may then spell out reasoning of its own. Otherwi
 ## What a grammar costs
 
 The [renderer](../docs/real-models.md#a-vllm-that-you-start) first tries each grammar in [a separate process](../python/baton_kv/trials.py), which takes about 50 ms. It remembers for each tenant and `cache_salt` that the grammar passed.
-One that crashes there, or needs over a second of CPU or 512 MB, gets a 400. One that passes [can still be costly](../docs/known-issues.md#requests-that-hang-or-pause).
+One that crashes there, or needs over a second of CPU or 512 MB, gets a 400. One that passes [can still be costly](../docs/known-issues.md).
 A tenant has two trials at a time at each renderer, and a request that waits too long for one gets `busy`.
 
 No compiled grammar is cached, since a hit could be timed by another tenant. For schemas that others wrote, compiling takes 6 ms at the median and 90 ms at p99, and a mask 17 µs and 360 µs. [The journal](llguidance.md) has the method.
 
-llguidance limits the work for one mask. A pattern with large counted repeats within each other can meet that limit in the middle of an answer, which then [ends with `unavailable`](../docs/known-issues.md#answers-that-fail).
+llguidance limits the work for one mask. A pattern with large counted repeats within each other can meet that limit in the middle of an answer, which then [ends with `unavailable`](../docs/known-issues.md).

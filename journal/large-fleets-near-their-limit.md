@@ -6,7 +6,7 @@ Nine machines served the agents' trace 99.6% good, and 90 served ten copies 94.1
 
 We counted machine-seconds by where each prompt's prefix was, and refusals by stage and cause. A profile of the simulator was flat, with no function over a tenth, so there was no quick speed-up to land.
 On busy cores `--threads 1` was quicker than more. Unless it says otherwise, each figure here is one run with seed 1, of a build that has pages of 64 tokens, touches none of their bytes and so **checked no token**.
-On nine machines it gave 99.58% good, against 99.62%. [The results](../docs/results.md#agents-and-large-fleets) have the checked runs.
+On nine machines it gave 99.58% good, against 99.62%. [The results](results-before-the-one-worker.md#agents-and-large-fleets) have the checked runs.
 
 ## A full holder, and a loop that fed itself
 

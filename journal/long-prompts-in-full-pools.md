@@ -9,7 +9,7 @@ A gateway counts only its own requests. So a worker also takes a tenant with sev
 
 **A second rule, which lost** (fd57837). Short of overload, a request waited 1.8 s for pages, and not 0.6 s. It was then admitted if streams would reach their `max_tokens` within 2 s and leave it room.
 It was for [refusals after an overload](bugs/a-throttle-that-kept-itself-going.md), and `full-pools` kept F3 with it on seeds 726888 to 726890, on a machine too busy for timings.
-But up to 8 admitted requests of a run failed, streams paused for up to 8 s, and two tests of T1 failed. So that bug is [open](../docs/known-issues.md#unfair-refusals).
+But up to 8 admitted requests of a run failed, streams paused for up to 8 s, and two tests of T1 failed. So that bug is [open](../docs/known-issues.md).
 In a run of seed 726888 with neither rule, the overload's retrying clients held about 89% of the pages from 10 to 14 s after the last fault. All 16 late refusals were of 118 to 195 pages, in pools of 500.
 
 **The cost.** One run of each.

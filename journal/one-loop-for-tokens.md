@@ -101,6 +101,6 @@ The test had taken four answered requests as proof that the proxy had noticed. I
 
 ## On a quiet machine
 
-[The results](../docs/results.md#what-a-token-and-a-long-prompt-cost) have ef8a0c1 beside 1d4374e. By medians the gateway's token costs 0.88 over HTTP/2 and 0.91 over HTTP/1.1, and the fleet's 1.00. That is less than the busy machine showed.
+[The results](results-before-the-one-worker.md#what-a-token-and-a-long-prompt-cost) have ef8a0c1 beside 1d4374e. By medians the gateway's token costs 0.88 over HTTP/2 and 0.91 over HTTP/1.1, and the fleet's 1.00. That is less than the busy machine showed.
 With six gateways on 60 + 240, theirs cost 6.12; 7.22; 7.10 µs against 7.79; 7.83; 7.90, or 0.91. The goals were 0.55, 0.7, 0.7 and 0.5. Two of the new version's runs waited over 50 s for the host's CPUs, and one of the old one's 159 s.
 First tokens are 5 ms later, and workers cost 6 to 11% more, within the old range. Neither was traced. A busy gateway now batches its commands to the ID table for up to 8 ms, which probably explains the first.

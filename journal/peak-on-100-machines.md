@@ -4,7 +4,7 @@
 
 `baton sim --gateways 4 --prefill 20 --decode 80 --rate 2600 --seed 4101` was 97.06% good, and 86.4% of its long prompts were. [We had not traced why](large-fleets-near-their-limit.md#what-is-left).
 The accounts below come from a quicker build, which **checks no token**. It has pages of 64 tokens, and sends six tokens at a time. On that run it gave 96.99% and 86.3%.
-[The results](../docs/results.md#agents-and-large-fleets) have the checked runs.
+[The results](results-before-the-one-worker.md#agents-and-large-fleets) have the checked runs.
 
 | Machines, from second 120 to 300 | Before | With the first two changes |
 |---|---|---|
@@ -70,5 +70,5 @@ So Mooncake on ten machines is a little lower, by 0.08 points on average and 0.2
 A first pair of runs, of 9cd13199, shared cores with a load average of up to 300. They were 31% and 30% void, and 40.5% and 39.2% good, and about 1,200 requests of each failed.
 The calm one's ID table changed its leader about 20 times. None of their 7.9 million tokens was wrong. No write was late, since the fleet had been started without `--faults`.
 
-[The second pair](../docs/results.md#agents-and-large-fleets) had four cores to themselves. All the failures that the calm one logged came within 12 s, about 440 s into the run. The other fleet's began in the same second, and it logged only four after that stall.
+[The second pair](results-before-the-one-worker.md#agents-and-large-fleets) had four cores to themselves. All the failures that the calm one logged came within 12 s, about 440 s into the run. The other fleet's began in the same second, and it logged only four after that stall.
 The machine had been nearly out of memory a minute before, so we believe that it stalled as a whole. That is not proof that the rest of the run was 99% good. The NICs of the second fleet refused at least 8,435 stale writes.

@@ -22,7 +22,7 @@ A pass has 40 times the work of its overhead, and at most 400 ms. That is the fa
 
 ## Goodput
 
-Good requests in the simulator, in per cent, with the commands of [results.md](../docs/results.md#agents-and-large-fleets). The old worker is 6509b537's. Each figure is one run.
+Good requests in the simulator, in per cent, with the commands of [results.md](results-before-the-one-worker.md#agents-and-large-fleets). The old worker is 6509b537's. Each figure is one run.
 
 | | `--seed` | Old | New, near 7789e68b | New, just after the old was deleted |
 |---|---|---|---|---|

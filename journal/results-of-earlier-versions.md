@@ -12,8 +12,8 @@ The first three rows under overload, the soak and the costs of a token on 2 + 8 
 - **From about twenty times a gateway's rated load, cancels are late**, and from six over HTTP/1.1. Below that they are on time, but goodput falls as refusals take the CPU.
 - **When many tenants overload very small pools, equal shares cost up to a quarter of the goodput**, and streams pause for up to 3 s.
 - **At full size, a surge pauses some streams for 4 s** as it begins. [A fix](a-silent-worker-is-not-a-dead-one.md) cut a like pause on one machine from 7 s to 1.3 at most, but has not run at full size.
-- **After [a zone's loss](../docs/results.md#a-lost-zone), neither 300 real workers on one machine nor a simulated fleet of 93 for agents was 99% good again.**
-- After some faults, streams [pause for seconds](../docs/results.md#at-full-size). [The audit](the-fourth-audit.md) has its own findings.
+- **After [a zone's loss](results-before-the-one-worker.md#a-lost-zone), neither 300 real workers on one machine nor a simulated fleet of 93 for agents was 99% good again.**
+- After some faults, streams [pause for seconds](results-before-the-one-worker.md#at-full-size). [The audit](the-fourth-audit.md) has its own findings.
 
 ## What a token and a long prompt cost
 

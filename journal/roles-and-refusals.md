@@ -1,7 +1,7 @@
 # Quicker roles, prefill nodes that decode in a grid, and which prompt is refused
 
 Each figure is one run of `baton sim --seed 1`, with a build that touches no page's bytes and so **checked no token**. On the Azure traces, differences under 0.15 points are noise.
-[The results](../docs/results.md#agents-and-large-fleets) have the checked runs.
+[The results](results-before-the-one-worker.md#agents-and-large-fleets) have the checked runs.
 
 ## Roles
 

@@ -56,7 +56,7 @@ After that those 7,500 seeds passed. So did 7,500 with troubles of gateways and 
 
 ## On real processes
 
-`tools/scale/models.sh` at `e57a048a`, built without LTO, with the whole fleet and its load generator on eight cores. [The results](../docs/results.md#several-models) have the shares that were good. Each case ran once.
+`tools/scale/models.sh` at `e57a048a`, built without LTO, with the whole fleet and its load generator on eight cores. [The results](results-before-the-one-worker.md#several-models) have the shares that were good. Each case ran once.
 
 The overload of the largest model took 6.7 of those cores on average, and its generator ran up to 66 ms late. In that run **9 of 2,021 cancels and deadlines were late**, and the slowest took 306 ms. It had no control, so the cause is not known.
 When a model's workers were killed, 125 of its requests got `busy`, and the other 52,259 `unavailable`.

@@ -58,7 +58,7 @@ On 16 they took 16; 23; 22 ms, against 13; 14; 15. Larger reads and writes, a hi
 
 ## Beside the peers
 
-[The results](../docs/results.md#pages-over-tcp) have the first machine's figures for 1 MiB. We wanted a lone encrypted transfer to cost at most 0.7 s a GB. That comparison ran at a load average of 80, and gave 0.70 to 0.72.
+[The results](results-before-the-one-worker.md#pages-over-tcp) have the first machine's figures for 1 MiB. We wanted a lone encrypted transfer to cost at most 0.7 s a GB. That comparison ran at a load average of 80, and gave 0.70 to 0.72.
 Nine runs at other times gave 0.57 to 0.71. On the second machine nothing that striped came near it: Mooncake with four threads took 21; 21; 19 ms at 1.03; 1.03; 0.96 in plaintext.
 Four of its transfers moved 4.7; 4.7; 5.4 GB/s there, and four of ours in plaintext 12.0; 11.6; 13.0.
 

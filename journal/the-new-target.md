@@ -27,7 +27,7 @@ The clients retry `unavailable` ten times a second, for up to ten seconds. No ru
 | 930071d7 | 610 | chat alone for 44 s, seed 9303 | 68.24%. The workers' tunnels were full |
 | 6ca7b8ed | 751 | the target for 900 s, on twice as many hosts of 5 cores, seed 9304 | Chat 63.16% and agents 33.48%, with 30% void. 17,957 chat requests failed, and pauses reached 112 s |
 | db338148 | 751 | the same for 240 s, seed 9305 | Chat 82.62% and agents 48.15%, with 32% void |
-| db338148 | 751 | half of the target, seed 9306: the peak, a surge, the failures, every day, and a lost zone | [The results](../docs/results.md#at-full-size) have them |
+| db338148 | 751 | half of the target, seed 9306: the peak, a surge, the failures, every day, and a lost zone | [The results](results-before-the-one-worker.md#at-full-size) have them |
 
 Two more runs never began, because their start time had passed when the hosts got the command.
 

@@ -15,6 +15,6 @@ And a gateway that was paused within 0.1 s after an answer kept its ID for the w
 
 ## What is left
 
-A close still takes a trip to arrive, and a gateway that is cut off or paused before it is sent cannot send it. Both are [known issues](../../docs/known-issues.md#needless-errors-about-request-ids).
+A close still takes a trip to arrive, and a gateway that is cut off or paused before it is sent cannot send it. Both are [known issues](../../docs/known-issues.md).
 
 The same tester saw both bodies of a race refused, which had [another cause](a-race-that-both-lost.md).

@@ -13,4 +13,4 @@ If the displaced claim was served, its ID is remembered like any other.
 
 **The test.** `cargo test -p baton-registry late_word_of_a_grant`.
 
-**The cost.** Such a home refuses the granted body's retries until it hears that the other claim is closed. That is one trip, unless the other's gateway [is paused or cut off](../../docs/known-issues.md#needless-errors-about-request-ids).
+**The cost.** Such a home refuses the granted body's retries until it hears that the other claim is closed. That is one trip, unless the other's gateway [is paused or cut off](../../docs/known-issues.md).

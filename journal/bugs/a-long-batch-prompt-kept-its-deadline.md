@@ -20,6 +20,6 @@ In the simulator, a long batch stream that was computed again did the same.
 It then goes last, if it is over 1.3 s of work. A shorter one is little more than the queue that an interactive prompt can wait out.
 A new request is refused at its limit. An answer that has begun goes on for as long as it makes progress, so none is lost.
 
-**Cost.** That `busy` comes long after P5's 2 s, and a client that does not retry has no answer where it had a late one. The promise stands, so that is [a known issue](../../docs/known-issues.md#requests-that-hang-or-pause). The fix needs a new gateway and a new worker.
+**Cost.** That `busy` comes long after P5's 2 s, and a client that does not retry has no answer where it had a late one. The promise stands, so that is [a known issue](../../docs/known-issues.md). The fix needs a new gateway and a new worker.
 
 **Tests.** `a_long_batch_prompt_gets_no_interactive_request_refused`, `a_long_batch_prompt_that_gives_way_is_refused_in_time_and_keeps_its_passes` and `nor_does_a_long_batch_stream_that_is_computed_again`. `a_long_batch_prompt_is_in_time_if_interactive_ones_leave_it_enough` passed before too.

@@ -18,6 +18,6 @@ A shorter bound on a link's delay would only hang up on more gateways that are w
 
 Nor can `unavailable` stand in for such a `conflict`. A home cannot tell these cases from a stream that is running at a silent gateway, where `conflict` is true and promised.
 
-**What changed.** The API's page states the promise with no exception, and each case is [a known issue](../../docs/known-issues.md#needless-errors-about-request-ids).
+**What changed.** The API's page states the promise with no exception, and each case is [a known issue](../../docs/known-issues.md).
 
 **The tests.** `cargo test -p baton-sim -- are_let_go an_id_is_free`. All but the one with no fault are expected to fail.

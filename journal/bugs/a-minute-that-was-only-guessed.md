@@ -23,4 +23,4 @@ With 30,000 expired cancels, the gateway that woke ended the new stream as `canc
 **The cost.** Eight bytes for each ID. A home that holds a late record refuses the new body's resumes for the seconds that the record has left.
 
 **What is left.** A home that has missed a request's end cannot date it if its gateway has since restarted, or is still out of reach. The home may be the only one that knows of a stream that is about to be resumed,
-so it keeps the ID for a minute from when it learns of the restart. Another body can get `conflict` for so long. That is [a known issue](../../docs/known-issues.md#needless-errors-about-request-ids).
+so it keeps the ID for a minute from when it learns of the restart. Another body can get `conflict` for so long. That is [a known issue](../../docs/known-issues.md).

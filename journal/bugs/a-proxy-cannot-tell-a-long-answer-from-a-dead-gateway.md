@@ -21,7 +21,7 @@ Two more were not run. A short timeout chosen from the request needs `"stream"`,
 
 **The test.** `the_script_ends_what_a_frozen_gateway_has_and_spares_an_answer_that_is_only_long`. The keepalives were run once, in a network namespace.
 
-**What is left.** The script needs `CAP_NET_ADMIN`, and the keepalives need the kernel's timers set. So the configurations alone still have [the known issues](../../docs/known-issues.md#requests-that-hang-or-pause).
+**What is left.** The script needs `CAP_NET_ADMIN`, and the keepalives need the kernel's timers set. So the configurations alone still have [the known issues](../../docs/known-issues.md).
 With no proxy, a machine with no power can tell its clients nothing. HAProxy's own 4.5 s stay: clients with no key can delay a check by 1 s, and a false verdict cuts every stream of a gateway.
 
 **The cost.** One more process beside the proxy, with that privilege.

@@ -8,4 +8,4 @@
 
 **Why it is open.** `hard-stop-after` would bound the wait, but only by cutting every long answer at every reload, with no fault at all. That is worse, so the file does not set it. A shorter `timeout server` would cut answers that are not streamed. Neither was run.
 
-**The test.** `haproxy_ends_what_a_frozen_gateway_had_before_a_reload` is expected to fail, as [a known issue](../../docs/known-issues.md#requests-that-hang-or-pause).
+**The test.** `haproxy_ends_what_a_frozen_gateway_had_before_a_reload` is expected to fail, as [a known issue](../../docs/known-issues.md).

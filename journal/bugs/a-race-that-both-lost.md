@@ -18,6 +18,6 @@ What a grant needs has not changed. A home's refusal is no vote, just as if it h
 
 **The cost.** One more kind of reply. A tie delays its winner by up to two ticks, or 40 ms. A `conflict` waits for a second home's answer, and takes up to 110 ms if only one home in reach knows of the running request.
 
-**What is left.** A claim that no home has let through in its 110 ms still gets `conflict`, since its rival may be running. So a gateway that is held up in a tie can cost both bodies the race. That is [the known issue](../../docs/known-issues.md#needless-errors-about-request-ids) of a refused claim whose close is late.
+**What is left.** A claim that no home has let through in its 110 ms still gets `conflict`, since its rival may be running. So a gateway that is held up in a tie can cost both bodies the race. That is [the known issue](../../docs/known-issues.md) of a refused claim whose close is late.
 
 The winner's resume can also reach a gateway that still has the loser's claim, and get `conflict` there. [A fix for that was undone](a-rival-that-was-only-young.md).

@@ -10,7 +10,7 @@
 
 **The test.** `a_resume_gets_conflict_however_young_the_body_that_has_its_id`.
 
-**The cost.** The older bug is back, as [a known issue](../../docs/known-issues.md#needless-errors-about-request-ids). If a client sends a second body with an ID, a resume of the first can get `conflict` until the second's refusal has reached that gateway. With no fault that is 110 ms at most, and a trip. No wrong token is sent.
+**The cost.** The older bug is back, as [a known issue](../../docs/known-issues.md). If a client sends a second body with an ID, a resume of the first can get `conflict` until the second's refusal has reached that gateway. With no fault that is 110 ms at most, and a trip. No wrong token is sent.
 
 **What is left to try.** The resume could wait until the other claim is decided. That was designed and not built. A home hears of a close but never of a grant, so the wait could end only on a timer, unless grants were announced.
 A request that waits so must also be charged for its memory, and hear its cancel within 200 ms though a claim of its own is still to come.

@@ -29,6 +29,6 @@ The stream that is then preempted is the shortest of those over a share. A tenan
 
 **What else was tried.** Shutting out all new requests for a second at a time left pauses of 20 to 40 s. Preempting the shortest stream with no wait made over 5,000 preemptions, and left some such pauses too.
 
-**What is left.** A stream of over about a third of a pool is a heavy hitter by itself, and has room saved only against its own tenant. It [can wait while the overload lasts](../../docs/known-issues.md#requests-that-hang-or-pause):
+**What is left.** A stream of over about a third of a pool is a heavy hitter by itself, and has room saved only against its own tenant. It [can wait while the overload lasts](../../docs/known-issues.md):
 in four of the seeds from 901 to 912, and in five at 1073c16. We tried making every new request wait while such a stream does. That left pauses of up to 23 s, and made up to 5% of admitted requests miss their objectives.
 Counting it against all the pools was [tried, and undone](a-share-of-all-the-pools.md).

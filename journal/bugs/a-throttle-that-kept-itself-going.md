@@ -16,6 +16,6 @@ But workers get five times as many calls, 3% of the admitted miss an objective w
 **What the check still marks, and why.** It counts every refusal as needless from 10 s after it has lowered the rate of new clients. But the clients that it began in the overload stay, and each retries up to six times, up to 25 s apart.
 In four runs after the fix, from 10 to 15 s on, they still sent 6 to 11 requests a second, with 76 to 86% of the pages asked for. Three runs had no late refusal. The fourth had one, of 192 pages, after 0.6 s, while a pool had 160 free on average.
 In a traced run on a starved machine, all 19 were of 145 pages or more, and 17 ended with no pool that had so many free. For a tenant over its share nothing is preempted, so such a run will be marked now and then. An independent check found those 17 explained, and not the other two, or the one of 192 pages.
-It is [a known issue](../../docs/known-issues.md#unfair-refusals), and seed 4711 showed it again. Before the fix, three runs of seven had late refusals. So few runs do not show that the rate has changed.
+It is [a known issue](../../docs/known-issues.md), and seed 4711 showed it again. Before the fix, three runs of seven had late refusals. So few runs do not show that the rate has changed.
 
 **What else was tried.** Keeping some tries for first requests, and making the others wait, still refused requests that would have fitted. Waiting 1.8 s for pages, and not 0.6 s, made it worse: all six runs had late refusals, since the old clients lasted longer.

@@ -16,4 +16,4 @@ Another tester found that a wrapper's `exec 9>lock` closed that reader, so its n
 **The cost.** A vLLM that ends this way cannot remove its files in `/dev/shm`. SIGKILL to the worker alone still lets it.
 
 **What is left.** The keeper must live through the instant in which it starts vLLM. And if vLLM's first process has already died, no reader is left, so the rest rely on the keeper for their last 5 s.
-A wrapper that closes every descriptor, or leaves the group, escapes too. Those are [a known issue](../../docs/known-issues.md#operating-a-fleet).
+A wrapper that closes every descriptor, or leaves the group, escapes too. Those are [a known issue](../../docs/known-issues.md).

@@ -11,4 +11,4 @@ Another tester found that those stayed deaf when places came free, so they now l
 
 **The tests.** `a_tenant_has_only_so_many_uploads_and_takes_no_others_place` and `a_cancel_ends_an_upload_once_its_tenant_has_fewer`.
 
-**The cost.** Beyond that number, the older bug is back, for that tenant alone. To refuse those requests would not help, since a refusal asks the homes too. That was [mended later](an-upload-missed-its-cancel.md). The 0.4 s is the cost of reading so many heads, as in [any great overload](../../docs/known-issues.md#late-cancels-and-deadlines).
+**The cost.** Beyond that number, the older bug is back, for that tenant alone. To refuse those requests would not help, since a refusal asks the homes too. That was [mended later](an-upload-missed-its-cancel.md). The 0.4 s is the cost of reading so many heads, as in [any great overload](../../docs/known-issues.md).

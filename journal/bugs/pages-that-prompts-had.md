@@ -18,7 +18,7 @@ So room need not be kept for as long for a tenant that may ask again. That is no
 The four runs of [the fix before](only-one-hog-gave-way.md) had the same goodput and pauses, to the last digit. With room kept for 1 s, and other changes of that hour, the one with small pools has 174.5 good requests a second, for 175.8.
 An independent check killed a decode worker in about 50 overloads of prefill, with and without the new rule for prefill's pages. No admitted request failed, and every stream went on, but its pause was up to half as long again: 9.5 s for 6.3.
 
-**What is left.** One prompt of over 130,000 tokens takes longer than that wait. If it all but fills a pool too, a newcomer can still be refused, which is a [known issue](../../docs/known-issues.md#unfair-refusals).
+**What is left.** One prompt of over 130,000 tokens takes longer than that wait. If it all but fills a pool too, a newcomer can still be refused, which is a [known issue](../../docs/known-issues.md).
 Each way out costs another promise. To wait longer makes `busy` late, to preempt the prompt fails it after its own `busy` was due, and to keep pages back refuses a prompt that fits.
 
 **A later attempt, undone.** A request that was owed pages went on waiting past 1.8 s, if prefill's forecast said that they would come within its 5 s. The test's newcomers that were served rose from one in four to three.

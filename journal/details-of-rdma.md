@@ -1,14 +1,14 @@
-# Details: Pages over RDMA
+# Details of RDMA
 
-The corner cases, reasons and measurements that [docs/rdma.md](../../docs/rdma.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
+The corner cases, reasons and measurements that [docs/rdma.md](../docs/rdma.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
 
 With `--transport rdma`, prefill's device writes pages straight into decode's pool, and no processor of decode's handles a write.
 
-- **No RDMA card has run this.** It has run on Soft-RoCE, on Linux 6.12 under QEMU. [Test your card](../../docs/rdma.md) before you trust it.
+- **No RDMA card has run this.** It has run on Soft-RoCE, on Linux 6.12 under QEMU. [Test your card](../docs/rdma.md) before you trust it.
 - **These pages are not encrypted.** Whoever can see the network can read and forge them. Calls and tickets still go over encrypted TCP.
 
 `baton prefill` and `baton decode` take the same flags. Give them to every worker: two with different transports are never paired, and their `/health` says why.
-[safety.md](../../docs/safety.md) says why a late write cannot land.
+[safety.md](../docs/safety.md) says why a late write cannot land.
 
 ## What it needs
 
@@ -24,7 +24,7 @@ With `--transport rdma`, prefill's device writes pages straight into decode's po
 |---|---|---|
 | `--rdma-device` | the only port that is up | `mlx5_0`, or with a port, `mlx5_0:1`. Needed if several are up |
 | `--rdma-gid-index` | the port's routable address, with RoCE v2 and IPv4 preferred | Needed if several are equally good |
-| `--rdma-reach` | `ticket` | What a sender can write while its ticket is open. With `pool` that is any page, and [senders are trusted](../../docs/safety.md) |
+| `--rdma-reach` | `ticket` | What a sender can write while its ticket is open. With `pool` that is any page, and [senders are trusted](../docs/safety.md) |
 
 A worker chooses its port and address as it starts, and its NICs keep to them. It follows that address to another index, and follows the port's MTU. If the address is taken away,
 the worker uses another only if that is as good and in no doubt.
@@ -45,7 +45,7 @@ Each row is from `baton probe-rdma --trials 0 --pages N --page-bytes BYTES`, run
 
 ## With vLLM
 
-A worker that starts its vLLM passes these flags on. With [the connector alone](../../docs/vllm.md), put them in `kv_connector_extra_config`:
+A worker that starts its vLLM passes these flags on. With [the connector alone](../docs/vllm.md), put them in `kv_connector_extra_config`:
 
 `rdma_gid_index` and `rdma_reach` go there too. All of an instance's ranks use that one device. The sidecars have run over Soft-RoCE with a stand-in for the connector, and not beside a real vLLM.
 
@@ -79,8 +79,8 @@ A worker that starts its vLLM passes these flags on. With [the connector alone](
 cargo xtask test-rdma            # about five minutes; add a word, such as `races` or `paused`, to run only those
 ```
 
-That unpacks QEMU, a kernel and rdma-core from Debian's packages into `target/guest`, and boots two guests ([`tools/rdma`](../../tools/rdma/run.py)). It needs `apt-get` on x86-64, and neither root nor KVM.
-On Debian 12, QEMU comes from the backports, since [7.2 crashes guests](../../journal/qemu-corrupts-a-guests-flags.md). A failure prints both guests' logs and their kernels' warnings.
+That unpacks QEMU, a kernel and rdma-core from Debian's packages into `target/guest`, and boots two guests ([`tools/rdma`](../tools/rdma/run.py)). It needs `apt-get` on x86-64, and neither root nor KVM.
+On Debian 12, QEMU comes from the backports, since [7.2 crashes guests](qemu-corrupts-a-guests-flags.md). A failure prints both guests' logs and their kernels' warnings.
 
 It runs the probe, which must pass, and must fail with `--without-flush`. Then `baton bench` checks every token between the guests, in pools of three prompts, while cancels race writes,
 writes are held until their pages have been reused, either worker is paused for 10 s, the link is cut, prefill dies in mid-transfer, the NIC is killed, addresses and the MTU change, and decode reboots. After each, every page, queue pair and region must have come back. Last, pages of 8 MiB cross a link of 8 MB/s.

@@ -1,14 +1,14 @@
-# Details: Deploying
+# Details of deploying
 
-The corner cases, reasons and measurements that [docs/deploying.md](../../docs/deploying.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
+The corner cases, reasons and measurements that [docs/deploying.md](../docs/deploying.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
 
-A fleet is gateways, workers and the replicas of [the ID table](../../docs/id-table.md), which share a secret and a list of members. They may start in any order.
-Each replica needs a disk of its own, four times as large as its `--memory` (4 GiB). Every token waits for a sync there, and users' answers lie there, so use an encrypted SSD. No other node keeps anything on disk but a gateway's [usage log](../../docs/usage-log.md).
-Other pages have [the flags and ports](../../docs/settings.md), [keys](../../docs/keys.md), [proxies](../../docs/proxies.md), [Kubernetes](../../docs/kubernetes.md) and [what is protected](../../docs/security.md).
+A fleet is gateways, workers and the replicas of [the ID table](../docs/id-table.md), which share a secret and a list of members. They may start in any order.
+Each replica needs a disk of its own, four times as large as its `--memory` (4 GiB). Every token waits for a sync there, and users' answers lie there, so use an encrypted SSD. No other node keeps anything on disk but a gateway's [usage log](../docs/usage-log.md).
+Other pages have [the flags and ports](../docs/settings.md), [keys](../docs/keys.md), [proxies](../docs/proxies.md), [Kubernetes](../docs/kubernetes.md) and [what is protected](../docs/security.md).
 
 ## Building
 
-`cargo build --release` makes `target/release/baton`. A build with profile-guided optimization [takes less CPU](../../docs/results.md), and is otherwise the same program:
+`cargo build --release` makes `target/release/baton`. A build with profile-guided optimization [takes less CPU](../docs/results.md), and is otherwise the same program:
 
 ```sh
 rustup component add llvm-tools    # or set LLVM_PROFDATA to an llvm-profdata of rustc's own LLVM version
@@ -70,7 +70,7 @@ A worker whose record has run out still gets work while it answers. If its link 
 ## Drain and upgrades
 
 On SIGTERM a node fails `/health`, stops taking work, and exits when it has nothing left or after `--drain-timeout` (5 minutes).
-Give a gateway `--drain-delay`, `--drain-timeout` and 15 s more before SIGKILL. With a [usage log](../../docs/usage-log.md), add `--drain-timeout` again, and at least 10 s.
+Give a gateway `--drain-delay`, `--drain-timeout` and 15 s more before SIGKILL. With a [usage log](../docs/usage-log.md), add `--drain-timeout` again, and at least 10 s.
 Send SIGTERM to the main process alone, as systemd does with `KillMode=mixed`. A vLLM that gets it too does not wait for its worker's drain. One that a worker started is killed, if need be, 5 s after that worker has exited, or at once if its `baton keep` process is killed.
 
 | | |
@@ -78,11 +78,11 @@ Send SIGTERM to the main process alone, as systemd does with `KillMode=mixed`. A
 | any worker | that has had a prompt of 4,096 tokens or more in the last ten minutes first has its KV cache copied to another, the most recently used pages first. It serves on meanwhile, for at most 30 s or 3/8 of `--drain-timeout`. The copy goes to the newest worker of its zone, so start each new one first |
 | prefill | sends the prompts that it has accepted |
 | decode | keeps stepping while its streams' pages are copied to other workers (live migration). Clients see a gap of two or three steps. |
-| gateway | serves on for `--drain-delay` (5 s), which must outlast your balancer's health check. Meanwhile it sends clients away, with `Connection: close` or [a GOAWAY](../../docs/gateway-limits.md). Then it closes idle connections, answers new requests with 503, still takes cancels, and finishes its streams. Any still open or unread at the limit get `unavailable`, and can be resumed elsewhere. Last, it fails `/health/cancels` for 150 ms, gives up its lease, and refuses new connections. Those that were opening have 250 ms to send a request and get its 503 |
+| gateway | serves on for `--drain-delay` (5 s), which must outlast your balancer's health check. Meanwhile it sends clients away, with `Connection: close` or [a GOAWAY](../docs/gateway-limits.md). Then it closes idle connections, answers new requests with 503, still takes cancels, and finishes its streams. Any still open or unread at the limit get `unavailable`, and can be resumed elsewhere. Last, it fails `/health/cancels` for 150 ms, gives up its lease, and refuses new connections. Those that were opening have 250 ms to send a request and get its 503 |
 | replica | hands the lead to another, if it has it |
 | `baton up --etcd` | drains all its nodes, as it does if one cannot start. SIGINT or a second signal kills them, as any signal does without `--etcd` |
 
 **Nodes of one release and the next work together**, in either order, so an upgrade and a rollback need no second fleet. Restart the nodes of each role in turn, and wait for each one's `/health`.
-For replicas, go strictly one at a time. [The changelog](../../CHANGELOG.md) has the steps from 14b02db1 and earlier, which cannot be mixed with later releases.
+For replicas, go strictly one at a time. [The changelog](../CHANGELOG.md) has the steps from 14b02db1 and earlier, which cannot be mixed with later releases.
 
 `baton up` always restarts a node with its own version of the program, even if a newer one has been installed. So restart `baton up` to upgrade a host.

@@ -1,12 +1,12 @@
-# Details: A real model behind the gateway
+# Details of real models
 
-The corner cases, reasons and measurements that [docs/real-models.md](../../docs/real-models.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
+The corner cases, reasons and measurements that [docs/real-models.md](../docs/real-models.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
 
-With vLLM as its engine, Baton serves a real model with [all five promises](../../docs/api.md). vLLM keeps its own
-batching, blocks, tokenizer and chat template, and the gateway finds [calls and reasoning](../../docs/tool-calls.md) in the answer. The KV cache moves through [Baton's connector](../../docs/vllm.md), which wraps a few of vLLM's functions.
-[Another page](../../docs/request-fields.md) lists the fields that clients may send.
+With vLLM as its engine, Baton serves a real model with [all five promises](../docs/api.md). vLLM keeps its own
+batching, blocks, tokenizer and chat template, and the gateway finds [calls and reasoning](../docs/tool-calls.md) in the answer. The KV cache moves through [Baton's connector](../docs/vllm.md), which wraps a few of vLLM's functions.
+[Another page](../docs/request-fields.md) lists the fields that clients may send.
 
-**This has run only on CPU**, with [vLLM 0.32 to 0.36](../../docs/vllm.md) and a model of 135 million parameters.
+**This has run only on CPU**, with [vLLM 0.32 to 0.36](../docs/vllm.md) and a model of 135 million parameters.
 
 ## Try it
 
@@ -22,18 +22,18 @@ Each worker times its vLLM at the start, and the objectives follow from that unl
 | `--ttft-objective` | 1 s more than that, and at most 3 s | 3 s |
 
 A prompt of 1,024 tokens or more may take longer than its objective, for as long as its worker expects it to. A shorter one is admitted only if its pages are expected within half of
-[the time that P5 allows for its first token](../../docs/api.md), so that the engine can slow down and still be in time.
+[the time that P5 allows for its first token](../docs/api.md), so that the engine can slow down and still be in time.
 
 ## A vLLM that you start
 
-Give it [the connector](../../docs/vllm.md), the fleet's `BATON_SECRET` and three more flags, and leave its grammar backend unset. Then attach a worker to it, on the same machine and with the same secret.
+Give it [the connector](../docs/vllm.md), the fleet's `BATON_SECRET` and three more flags, and leave its grammar backend unset. Then attach a worker to it, on the same machine and with the same secret.
 The worker drives vLLM's engine over one socket, at a port that the engine picks on the address of `--vllm`. No token passes through the API server.
 
-The rest is as in [deploying.md](../../docs/deploying.md). A worker takes no work while its vLLM is away, and finds it again by itself. If the workers
-have no [`--served-model-name`](../../docs/models.md), a gateway that you start has the objectives that you give it, or else the fake model's.
+The rest is as in [deploying.md](../docs/deploying.md). A worker takes no work while its vLLM is away, and finds it again by itself. If the workers
+have no [`--served-model-name`](../docs/models.md), a gateway that you start has the objectives that you give it, or else the fake model's.
 
 A gateway's `--vllm` lists the *renderers*, which turn its requests into tokens: prefill's vLLMs first, since a body can hold up a decode's streams. A `kv_consumer` renders nothing. It probes the
-next when one fails, is still starting or takes over 400 ms, and sends each body only once, unless its renderer was stopping. If that renderer dies, the request gets `unavailable`, so list two or more. A gateway for which none answers [fails its health checks](../../docs/proxies.md). **Those calls are plain HTTP.** On several machines, run
+next when one fails, is still starting or takes over 400 ms, and sends each body only once, unless its renderer was stopping. If that renderer dies, the request gets `unavailable`, so list two or more. A gateway for which none answers [fails its health checks](../docs/proxies.md). **Those calls are plain HTTP.** On several machines, run
 `vllm launch render MODEL --middleware baton_kv.routes.Routes` on each gateway's loopback. It loads no weights, takes about 1.5 GB, and is ready once it answers `/health`. Give it
 the workers' `--served-model-name`, `--max-model-len` and parsers. If vLLM has a key, put it in `VLLM_API_KEY`.
 
@@ -60,8 +60,8 @@ A worker that has started its vLLM ends it, with every rank, so drain the other 
 
 ## Conversations in host memory
 
-The connector's pools are [a second tier](../../docs/vllm.md) of the prefix cache. A decode keeps each prompt there, and each whole block of its answer. A later turn's prefill takes what its vLLM
-has, then what its own pool has, then what the pool of that turn's decode has, and computes the rest. It fetches only if its link is quicker than computing. Only one of the two workers keeps a prompt of over 32,768 tokens for long: the other evicts its copy first. [results.md](../../docs/results.md) has the times.
+The connector's pools are [a second tier](../docs/vllm.md) of the prefix cache. A decode keeps each prompt there, and each whole block of its answer. A later turn's prefill takes what its vLLM
+has, then what its own pool has, then what the pool of that turn's decode has, and computes the rest. It fetches only if its link is quicker than computing. Only one of the two workers keeps a prompt of over 32,768 tokens for long: the other evicts its copy first. [results.md](../docs/results.md) has the times.
 
 - No third worker is asked. A turn that meets neither of its last two workers is computed again.
 - A prefill waits for a decode's pages for half the time that it would need to compute them, plus 500 ms.
@@ -98,7 +98,7 @@ Batch work, prompts with `prompt_logprobs`, and a stream that must pause another
 
 ## Elastic roles
 
-[As with the fake model](../../docs/settings.md), each worker does whichever stage the traffic needs, with any `kv_role`. So pages must be able to cross in both directions. `--roles fixed` keeps a worker to one stage.
+[As with the fake model](../docs/settings.md), each worker does whichever stage the traffic needs, with any `kv_role`. So pages must be able to cross in both directions. `--roles fixed` keeps a worker to one stage.
 
 - A worker that has streams adds as many prompt tokens to each step as `--itl-objective` leaves time for. Steps may take twice that for a stream that has lost its worker, and 250 ms more for a prompt that is a second late.
 - Prompts and streams share vLLM's pool. A prompt is refused if it does not fit beside the streams, unless they are batch work, which is then moved.
@@ -110,7 +110,7 @@ Batch work, prompts with `prompt_logprobs`, and a stream that must pause another
 |---|---|
 | a worker or a transfer, before the first token | is tried again. One with a grammar is tried only once more if vLLM itself fails it, since the grammar may be why |
 | its decode, or the client's connection | goes on from its log, which is its tokens so far |
-| its gateway, or every process | is resumed at any gateway, from [the ID table](../../docs/id-table.md) |
+| its gateway, or every process | is resumed at any gateway, from [the ID table](../docs/id-table.md) |
 
 No token is sampled twice. A prefill computes the log like a prompt, and the next decode's vLLM takes it as that request's output. So a grammar, penalties, `min_tokens`, `bad_words` and a budget for thinking go on where they were.
 
@@ -123,4 +123,4 @@ An answer that goes on from its log is a true sample, but not the one that its `
 **A request that harms vLLM is not tried on the whole fleet.** It gets one strike for each engine that dies or hangs before giving it a token, and half a strike for one that does so later. Its strikes are taken back if that engine speaks again, unless it has been in two of its silences of over 10 s in a row.
 After two strikes, that tenant gets `unavailable` for that body for ten minutes, under any ID. A request that is about to get its last strike is started by itself, so that it is not blamed for another. Run at least three engines for each stage, so that one is always left.
 
-`cargo xtask test-vllm` checks the five promises on real vLLMs, and [results.md](../../docs/results.md) sets this beside vllm-router.
+`cargo xtask test-vllm` checks the five promises on real vLLMs, and [results.md](../docs/results.md) sets this beside vllm-router.

@@ -1,6 +1,6 @@
-# Details: Testing
+# Details of testing
 
-The corner cases, reasons and measurements that [docs/testing.md](../../docs/testing.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
+The corner cases, reasons and measurements that [docs/testing.md](../docs/testing.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
 
 That runs every test that needs no vLLM and no RDMA: unit tests, the simulator, and fleets of real processes. It needs Python 3 with `venv`.
 A few tests want Chromium, Prometheus, nginx, HAProxy, Node or curl, and say so if they are skipped.
@@ -8,16 +8,16 @@ Run it on an idle machine. A fleet whose ID table waits 0.1 s for a core refuses
 
 | Also | Tests |
 |---|---|
-| `cargo xtask test-vllm` | [the connector](../../docs/vllm.md) and the gateway, on real vLLMs for CPU that schedule asynchronously, as on a GPU. `--stock-vllm` turns that off |
+| `cargo xtask test-vllm` | [the connector](../docs/vllm.md) and the gateway, on real vLLMs for CPU that schedule asynchronously, as on a GPU. `--stock-vllm` turns that off |
 | `cargo xtask test-wheel` | the wheel that users get, on one stock vLLM. `test-vllm` uses one with thin LTO, which builds sooner |
-| `cargo xtask test-rdma` | [RDMA](../../docs/rdma.md), on Soft-RoCE under QEMU |
+| `cargo xtask test-rdma` | [RDMA](../docs/rdma.md), on Soft-RoCE under QEMU |
 | `cargo xtask test-upgrade` | a rolling upgrade of a loaded fleet, and its rollback |
-| `cargo xtask test-second-fleet` | [the upgrade from 14b02db1](../../CHANGELOG.md) under load. It builds that release from the repository's history |
-| `cargo xtask test-kubernetes` | [the Helm chart](../../docs/kubernetes.md), against a real API server |
-| `cargo xtask known-issues` | [the open bugs](../../docs/known-issues.md), which are expected to fail |
-| `baton chaos` | [one named fault or attack](../../docs/chaos.md) under load, with its timings |
-| `baton sim --seeds 10000` | the real nodes on [a simulated clock and network](../../tools/sim/README.md), full of faults |
-| `tools/check/run` | [the promises](../../docs/promises.md), [from outside](../../tools/check/README.md), while nodes fail under load |
+| `cargo xtask test-second-fleet` | [the upgrade from 14b02db1](../CHANGELOG.md) under load. It builds that release from the repository's history |
+| `cargo xtask test-kubernetes` | [the Helm chart](../docs/kubernetes.md), against a real API server |
+| `cargo xtask known-issues` | [the open bugs](../docs/known-issues.md), which are expected to fail |
+| `baton chaos` | [one named fault or attack](../docs/chaos.md) under load, with its timings |
+| `baton sim --seeds 10000` | the real nodes on [a simulated clock and network](../tools/sim/README.md), full of faults |
+| `tools/check/run` | [the promises](../docs/promises.md), [from outside](../tools/check/README.md), while nodes fail under load |
 
 ## CI
 
@@ -27,7 +27,7 @@ Run it on an idle machine. A fleet whose ID table waits 0.1 s for a core refuses
 .ci/run outside.rdma    # one stage
 ```
 
-[`.ci/run`](../../.ci/run) installs what it needs, with `apt-get` if you are root. Kubernetes needs micromamba, mamba or conda.
+[`.ci/run`](../.ci/run) installs what it needs, with `apt-get` if you are root. Kubernetes needs micromamba, mamba or conda.
 It lints and builds everything side by side, and then runs three lanes of tests, each on cores of its own:
 
 | Lane | Cores | Stages |

@@ -1,8 +1,8 @@
-# Details: Which models are served
+# Details of model support
 
-The corner cases, reasons and measurements that [docs/model-support.md](../../docs/model-support.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
+The corner cases, reasons and measurements that [docs/model-support.md](../docs/model-support.md) leaves out, as they were written at d275d5b5. Where the two differ, that page is right.
 
-Baton accepts a model by the kinds of KV cache that vLLM gives it, and never by its name. That holds for [the connector alone](../../docs/vllm.md) and [behind the gateway](../../docs/real-models.md).
+Baton accepts a model by the kinds of KV cache that vLLM gives it, and never by its name. That holds for [the connector alone](../docs/vllm.md) and [behind the gateway](../docs/real-models.md).
 **Nothing here has run with real weights, except SmolLM2 and SmolVLM.**
 
 | Cache | Such as | What was run |
@@ -18,12 +18,12 @@ Baton accepts a model by the kinds of KV cache that vLLM gives it, and never by 
 | With images or adapters | Qwen-VL, SmolVLM | A tiny Qwen2-VL, which has M-RoPE. Outside CI, SmolVLM-256M, and SmolLM2 with a random adapter |
 | A drafter's | A draft model, EAGLE, MTP | A tiny draft model on CPU. EAGLE and MTP are only accepted |
 
-- The *toy* model runs [on vLLM's real scheduler and cache manager](../../python/tests/toy_engine.py), and has no kernels.
-- For the ten models in [one test](../../python/tests/test_served_models.py), vLLM 0.36 describes and lays out each kind of layer's cache, which the connector accepts and copies.
+- The *toy* model runs [on vLLM's real scheduler and cache manager](../python/tests/toy_engine.py), and has no kernels.
+- For the ten models in [one test](../python/tests/test_served_models.py), vLLM 0.36 describes and lays out each kind of layer's cache, which the connector accepts and copies.
 - On a CPU, a prompt of one token ends a vLLM that has a Gated DeltaNet model, even without Baton. The gateway answers it with a 400.
 - On a CPU, MLA needs `--compilation-config '{"custom_ops":["none"]}'`, or vLLM's answers are wrong even without Baton.
 
-vLLM does not start, and says why, with any other manager of blocks: HiSparse, attention sinks in the cache, R-SWA or cross-attention. [Some settings](../../docs/vllm.md) are refused too.
+vLLM does not start, and says why, with any other manager of blocks: HiSparse, attention sinks in the cache, R-SWA or cross-attention. [Some settings](../docs/vllm.md) are refused too.
 
 ## What is transferred
 
@@ -35,7 +35,7 @@ Where every rank holds the same bytes, as with MLA alone, only the first has a p
 
 ## Later turns
 
-With [CPU offload](../../docs/vllm.md), each prompt leaves one *checkpoint* in the pool: its windows and states at the end of its last whole block. Behind the gateway, an answer leaves one at the end of each block.
+With [CPU offload](../docs/vllm.md), each prompt leaves one *checkpoint* in the pool: its windows and states at the end of its last whole block. Behind the gateway, an answer leaves one at the end of each block.
 A later turn loads the deepest checkpoint that its prompt extends. A hybrid model's blocks are large, often over 500 tokens, and vLLM computes the rest.
 
 - Another worker's pool is asked for one checkpoint only, where its blocks of full attention end.
@@ -51,7 +51,7 @@ The gateway takes images in users' messages and tools' results, on every route. 
 |---|---|
 | PNG, JPEG, GIF or WebP, in base64: a `data:` URL, or Anthropic's `source`. **No URL is fetched**, and `detail` is ignored, as in vLLM | 400 |
 | 8 MiB of base64 in all, less 5 bytes for each token of the prompt and its limit, and less its schemas. At most 32 MiB / `n` | 413 |
-| They count towards [a tenant's memory](../../docs/gateway-limits.md) while the answer lasts | `busy` |
+| They count towards [a tenant's memory](../docs/gateway-limits.md) while the answer lasts | `busy` |
 
 Admission prices an image by its tokens, and not by its encoder's time, for which an engine has 30 s before it counts as hung. Audio and video work only with the connector alone, and have not been run.
 
@@ -76,4 +76,4 @@ vLLM's `/metrics` counts each time in `baton_prompts_recomputed_total{cause}`.
 | `media`, `embeddings`, `streaming_input` | Nothing says what is in the prompt, so its pages have no names. `media` is an item that was sent to `/inference/v1/generate` without its tensors |
 | `prompt_logprobs` | vLLM loads nothing for such a request |
 | `not_handed_off` | Prefill could not stop at the cut, since it was asked for the prompt's logprobs, or the prompt has only two tokens or ends with an image |
-| `load_failed` | [The transfer failed](../../docs/vllm.md), and `kv_load_failure_policy` is `recompute` |
+| `load_failed` | [The transfer failed](../docs/vllm.md), and `kv_load_failure_policy` is `recompute` |
