@@ -80,7 +80,6 @@ Send SIGTERM to the main process alone, as systemd does with `KillMode=mixed`. A
 | decode | keeps stepping while its streams' pages are copied to other workers (live migration). Clients see a gap of two or three steps. |
 | gateway | serves on for `--drain-delay` (5 s), which must outlast your balancer's health check. Meanwhile it sends clients away, with `Connection: close` or [a GOAWAY](../docs/gateway-limits.md). Then it closes idle connections, answers new requests with 503, still takes cancels, and finishes its streams. Any still open or unread at the limit get `unavailable`, and can be resumed elsewhere. Last, it fails `/health/cancels` for 150 ms, gives up its lease, and refuses new connections. Those that were opening have 250 ms to send a request and get its 503 |
 | replica | hands the lead to another, if it has it |
-| `baton up --etcd` | drains all its nodes, as it does if one cannot start. SIGINT or a second signal kills them, as any signal does without `--etcd` |
 
 **Nodes of one release and the next work together**, in either order, so an upgrade and a rollback need no second fleet. Restart the nodes of each role in turn, and wait for each one's `/health`.
 For replicas, go strictly one at a time. [The changelog](../CHANGELOG.md) has the steps from 14b02db1 and earlier, which cannot be mixed with later releases.

@@ -38,6 +38,8 @@ Never run two replicas with one `--ordinal`. An address may be a name whose IP c
 | Until `--keep-answers` has passed | The answer stays while there is room. Another body may take the ID |
 | For an hour after the answer goes | An 8-byte hash stays, so that the same ID and body get `expired`, and never a second text |
 
+Time in which the table has no leader does not count. A cancel drops the answer at once, and leaves no hash.
+
 **Users' answers lie on these disks**, as token ids, and prompts do not. Only the replica's user can read the files, which are not encrypted, so use encrypted volumes.
 An answer that has gone leaves the disks within a sixth of `--keep-answers`, but no sooner than 30 s and no later than 5 minutes, also in an idle fleet. A replica that is down keeps what it had.
 
@@ -78,7 +80,6 @@ Never restore a replica's running machine from a snapshot of its memory, which i
 | | |
 |---|---|
 | A request that brings no ID | is served [unlogged](../docs/api.md), and cannot be resumed |
-| The gateway | exits after nine tenths of its lease. A new one serves nothing until it has a lease |
 
 ## When a majority of disks is lost
 
@@ -94,7 +95,6 @@ A new table cannot know which gateways exist, so it starts with two restrictions
 | It | For | Or else |
 |---|---|---|
 | refuses clients' own IDs and resumes, as `unavailable` | 61 s | an ID could be served whose cancel the old table had confirmed |
-| answers cancels with 503, though it records them and passes them on | one lease | a gateway that is cut off could stream on after a 200 |
 
 ## When a gateway is lost
 

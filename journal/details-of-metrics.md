@@ -35,7 +35,6 @@ It has none of vLLM's other series. These are the main ones of Baton's own:
 | | `usage_lines_waiting`, `usage_log_stalled`, `usage_log_full` | lines of [the usage log](../docs/usage-log.md) that are not yet on disk, 1 while that disk fails, and 1 while requests are refused for it |
 | | `lease_left_seconds` | how long it may go on without the ID table |
 | | `transfers_stalled` | 1 while the last transfer has failed at most of its decode workers, and for at most 30 s after the latest failure |
-| | `streams_moved_total`, `streams_migrated_total`, `streams_adopted_total` | attempts given up after a fault, live migrations, and resumes |
 | | `commit_time_seconds` | how long tokens wait for the ID table to commit them, sampled from one in 16 |
 | | `requests_unlogged_total` | requests with no ID that were served while the ID table was out of reach, and cannot be resumed. Each choice counts |
 | | `runs_lost_total` | times that another gateway went on with an answer that this one was writing. Only duplicates and resumes cause that |

@@ -116,8 +116,6 @@ No token is sampled twice. A prefill computes the log like a prompt, and the nex
 
 **A retry returns the same tokens, or an error.** Each token is committed to the ID table before it is delivered, so duplicates all complete with one text.
 
-An answer that goes on from its log is a true sample, but not the one that its `seed` would have given with no fault. A request that brings an ID and no `seed` is seeded by its ID.
-
 **A slow vLLM has not hung.** A worker waits for as long as its sidecars see a copy or a transfer of pages get further. A vLLM that has work and shows no progress for 2 s beyond what that work should take has hung.
 
 **A request that harms vLLM is not tried on the whole fleet.** It gets one strike for each engine that dies or hangs before giving it a token, and half a strike for one that does so later. Its strikes are taken back if that engine speaks again, unless it has been in two of its silences of over 10 s in a row.
