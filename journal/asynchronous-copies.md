@@ -41,6 +41,36 @@ And each batch of a stage is sealed as its event ends (`Order::Part`).
 
 At first only promised prompts had pieces. With the connector alone, the time from the end of prefill to the first token was then 1.64 of NIXL's, in one set of three runs, since the last chunk's copy had moved to after that end. So a decode now makes a promise up to mark its pieces.
 
+## On a CPU, beside NIXL
+
+`tools/gpu/run.py speed`, with vLLM 0.32, 128 KiB of KV a token, and a test build. Each stage had three cores of **a very busy machine**, whose load was 65 to 190 on 32 cores. Runs took turns with NIXL's, and ratios are of medians.
+Prefill ends when its scheduler finishes the request. Before, that was after the copy out, and now it is before.
+
+| From the end of prefill to the first token, ms | NIXL | Through the gateway | The connector alone |
+|---|---|---|---|
+| 4,000 tokens, before (6509b537), at `nice -10` | 710; 661; 612 | 655; 600; 684 (0.99) | 929; 878; 853 (1.33) |
+| Now | 650; 752; 547 | 322; 327; 376 (**0.50**) | 1,042; 644; 666 (1.03) |
+| … at `nice -10` | 630; 589; 553 | 328; 243; 285 (**0.48**) | 990; 764; 942 (1.60) |
+| … and with pools that had been filled once | 696; 859; 808 | 356; 296; 285 (**0.37**) | 1,193; 838; 819 (1.04) |
+| 8,000 tokens, now | 1,168; 1,346; 1,097 | 347; 408; 345 (**0.30**) | 1,424; 1,758; 1,510 (1.29) |
+
+| Four other streams' longest gap, ms, at 4,000 tokens and `nice -10` | Loading the prompt | With it cached | |
+|---|---|---|---|
+| Through the gateway, before | 185; 221; 254 | 99; 98; 115 | 2.23 |
+| … now | 101; 106; 113 | 126; 104; 153 | 0.84 |
+| … with pools that had been filled | 128; 164; 208 | 128; 168; 102 | **1.28** |
+| The connector alone, before | 186; 192; 202 | 97; 93; 88 | 2.06 |
+| … now | 93; 102; 126 | 95; 105; 124 | 0.97 |
+| … with pools that had been filled | 85; 104; 102 | 86; 97; 104 | 1.06 |
+
+At the usual priority, the gateway's gaps were 120; 97; 141 against 103; 102; 135, or 1.16. So the target of 1.1 was met in one set of three, and the noise is larger than the margin.
+
+**The connector alone missed its target of 0.8**, as the old code does here, and pieces gained it nothing that this noise can show. Two guesses were wrong: that the sidecar's low priority was the cause, and that untouched memory was.
+What is left is processor time. Each side spends about 1.7 s on a GB, to copy it twice, check it and encrypt it, and NIXL does none of that. That figure is from the processes' totals, not a profile.
+
+**Through the gateway, a whole TTFT was 2.1 times NIXL's at 8,000 tokens**, and 0.8 to 1.3 at 4,000, where it was 1.3 before. That time is prefill's, and was not traced. The worker's small chunks are the first suspect.
+A second set at 8,000 tokens is void, since the machine ran out of memory. No gap was measured at that length, and no change was timed by itself.
+
 ## Tests
 
 [`late_streams.py`](../python/tests/late_streams.py) gives a CPU streams whose work runs only when it is waited for, after a random delay. With the wait taken out, answers are wrong on a machine of any speed.

@@ -2,8 +2,8 @@
 
     python tools/gpu/run.py [copies] [answers] [speed]
 
-It needs vLLM, the baton-kv wheel and pytest, and NIXL for `speed`. On a GPU that takes 130 GB of
-its memory. Results are printed as they come, and the exit status says whether every check passed.
+It needs vLLM, the baton-kv wheel and pytest, and NIXL for `speed`. That takes 130 GB of a GPU's
+memory, or 35 GB without one. Results are printed as they come, and the exit status says whether every check passed.
 """
 
 import argparse

@@ -127,11 +127,12 @@ async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object])
         await quiet
         for server in [] if IS_GPU else chain(*fleets.values()):
             give_each_stage_half_of_the_cores(server)
+        # NIXL's first transfer has a handshake. On a CPU, a pool's memory is untouched until it is full.
+        for length in lengths[:1] if IS_GPU else [500] * (2 * room // TOKEN_BYTES // 500):
+            run = partial(after_prefill, length)
+            await asyncio.gather(*(attempt(it, fleets, run) for it in [*fleets]))
         for length in lengths:
             title, run = f"{length} tokens", partial(after_prefill, length)
-            # NIXL's first transfer has a handshake, and a CPU's first pages are untouched memory.
-            if length == lengths[0] or not IS_GPU:
-                await asyncio.gather(*(attempt(it, fleets, run) for it in [*fleets]))
             await by_turns(title, fleets, run)
             await by_turns(title, fleets, partial(beside_streams, length))
             if length == lengths[0] and IS_GPU:
