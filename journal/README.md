@@ -55,6 +55,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Goodput after the fixes to roles](goodput-after-the-fixes-to-roles.md)
 - [Finding a conversation, and keeping one copy of it](conversation-directory.md)
 - [Quicker roles, and which prompt is refused](roles-and-refusals.md)
+- [Brief queues, cache hits, and a small model's decodes](brief-queues-and-cache-hits.md)
 - [An admitted long prompt was failed for other tenants' prompts](long-prompts-that-give-way.md)
 - [Why a large fleet did worse than ten small ones](large-fleets-near-their-limit.md)
 - [Where the machines go when `peak` fills 100 of them](peak-on-100-machines.md)
@@ -98,6 +99,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The token path, and how many threads a gateway has](the-token-path.md)
 - [Writing a step's tokens in one loop](one-loop-for-tokens.md)
 - [A cheaper token: layout, placement and a profile](a-cheaper-token.md)
+- [A gateway's main thread: cache misses, naps and batches](a-gateways-main-thread.md)
 - [How many long prompts a gateway takes](long-prompts-a-second.md)
 - [Floods over HTTP/1.1](floods-over-http1.md)
 - [Keeping a crowded gateway quick to cancel](a-crowded-gateway.md)
