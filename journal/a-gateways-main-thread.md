@@ -1,7 +1,7 @@
 # A gateway's main thread: cache misses, naps and batches
 
 **The problem.** [At full size](where-the-time-goes.md#what-stands-in-the-way) a gateway's main thread was most of the miss. The goals, beside 14b02db1, were 0.65 for a gateway of the target's shape, and 0.85 for the main job's fleet.
-@@RESULT@@
+**The first was met with the fake model's own worker (0.62 to 0.64), and just missed once that became an engine (0.67 to 0.68). The second was missed: 1.02 to 1.17, and then 1.26 to 1.32.**
 
 ## Method
 
@@ -14,7 +14,23 @@ CPU is from each thread's `schedstat`, over 7 or 8 s after 13 to 16 s of load, s
 
 ## Beside 14b02db1
 
-@@TABLE@@
+Each figure is the mean of two like fleets. The first pair of columns has seeds 8231 to 8233, and the second 8251 to 8253. The second new build has the one worker, and everyone else's changes of that hour.
+
+| µs a token | 14b02db1 | These changes, with the old worker | 14b02db1 | 81d2413e |
+|---|---|---|---|---|
+| D: gateway | 7.66; 8.39; 7.58 | 4.82; 5.40; 4.72 | 7.40; 7.21; 7.09 | 5.02; 4.86; 4.72 |
+| … its main thread | 3.16; 3.37; 3.11 | 2.37; 2.63; 2.33 | 3.04; 2.98; 2.93 | 2.48; 2.44; 2.35 |
+| … the fleet | 16.5; 17.5; 15.7 | 14.8; 15.8; 13.9 | 16.0; 15.1; 14.8 | 18.1; 17.1; 16.6 |
+| … TTFT at p50, ms | 51; 53; 50 | 66; 71; 64 | 51; 50; 50 | 68; 64; 65 |
+| … ITL at p99, ms | 26; 28; 26 | 38; 41; 38 | 26; 26; 26 | 39; 38; 38 |
+| M: the fleet | 11.5; 13.3; 9.3 | 11.8; 13.5; 10.9 | 12.1; 9.8; 10.4 | 15.3; 12.7; 13.7 |
+| … its replicas | 1.5; 1.7; 1.2 | 3.3; 3.5; 2.9 | 1.4; 1.2; 1.3 | 3.2; 2.7; 2.7 |
+| … its workers and NICs | 4.2; 4.2; 3.1 | 3.8; 4.1; 3.3 | 4.2; 3.3; 3.3 | 6.7; 5.4; 5.9 |
+| H: the fleet | 21.1; 25.5; 19.5 | 22.0; 24.8; 21.9 | 22.2; 20.3; 19.9 | 25.4; 23.4; 23.3 |
+| `flood.sh 45000 --http2` for 14 s: the slowest stream's end after a cancel, ms | **807; 644**; 48 | 43; 64; 124 | 44; 74; 85 | 168; 198; 107 |
+| … the slowest `busy` | 902; 859; 97 | 75; 110; 801 | 95; 112; 118 | 822; 280; 152 |
+
+All of D, M and H were 100% good. In 81d2413e's first flood, two calls to the cancel route were late in void seconds, by up to 54 ms. So its floods are near the limit of 200 ms, and why was not traced.
 
 ## What each change gained
 

@@ -4,7 +4,8 @@ Three small changes of policy, after [the run at full size](where-the-time-goes.
 
 ## A brief queue packs no streams
 
-A gateway packed streams as soon as prompts had queued for one review, and gave the workers back over minutes. Now a fleet of 20 workers or more waits until the queue has lasted 2 s, and lends passes meanwhile.
+A gateway packed streams as soon as prompts had queued for one review, and gave the workers back over minutes. Now a gateway that has 20 workers or more of a grid waits until the queue has lasted 2 s, and lends passes meanwhile.
+The runs below waited in a full mesh too, as 9e257a58 did. Of them only `$ZONE` is a grid.
 
     FLEET="--prefill 5 --decode 20 --duration 100 --warmup 20 --drain 10"
     ZONE="--zones 3 --gateways 6 --prefill 70 --decode 281 --pages 31250 --model-shares 70,20,8,2 --rate 2500 --duration 20 --warmup 10 --drain 3 --zone-failure lost"
@@ -22,7 +23,8 @@ A gateway packed streams as soon as prompts had queued for one review, and gave 
 So it costs up to a point where bursts of 2 s ask for more than the fleet has. On 2 + 8 it cost azure-code at 390 a little (98.92% and 98.80%, one run each), so small fleets do not wait.
 Up to two requests in each run of `$ZONE` failed, with and without it. That was not traced.
 
-The test `a_short_turn_finds_its_decode…` needs roles to change, so its burst now lasts 2.5 s, and it asserts that they did. Two tests in `roles.rs` now queue for 2 s before they expect packing.
+**In a full mesh the wait parted the gateways.** A burst of 2.5 s ended just as two gateways' waits did, 0.2 s apart. One packed onto 1 worker and the other onto 13, and they still differed 70 s later.
+Only 53 of 100 next turns then found their decode. So a full mesh packs at once, as it did. Nothing brings two lines together but a minute's calm, and neighbours in a grid can differ in the same way. That was not measured.
 
 ## Cache hits are preferred among long prompts
 

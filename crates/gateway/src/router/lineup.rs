@@ -18,10 +18,15 @@ struct Lineup<'a> {
     order: Vec<&'a Link<Worker>>,
     /// So many always decode: those that cannot prefill, and one in each column that has none of those.
     always_decoding: usize,
+    is_in_grid: bool,
 }
 
 impl<'a> Lineup<'a> {
-    fn new(grid: &Neighbourhood, member: impl Fn(&NodeId) -> Option<&'a Link<Worker>>) -> Self {
+    fn new(
+        grid: &Neighbourhood,
+        is_in_grid: bool,
+        member: impl Fn(&NodeId) -> Option<&'a Link<Worker>>,
+    ) -> Self {
         let (decodes, mut order): (Vec<_>, Vec<_>) =
             grid.decodes.iter().filter_map(&member).partition(|it| it.is_elastic());
         let (prefills, fixed_prefills): (Vec<_>, Vec<_>) =
@@ -36,7 +41,7 @@ impl<'a> Lineup<'a> {
         order.extend(prefills);
         order[fixed_decodes..].sort_by_key(|it| it.node.is_held_up);
         order.extend(fixed_prefills);
-        Self { order, always_decoding }
+        Self { order, always_decoding, is_in_grid }
     }
 
     /// `prefilling` has those of other rows too.
@@ -52,6 +57,7 @@ impl<'a> Lineup<'a> {
         let prefilling = prefilling.iter().map(|it| it.node.load_for(class));
         Census {
             workers: self.order.len() + elsewhere,
+            is_in_grid: self.is_in_grid,
             started_as_decode: started_as(Role::Decode).count(),
             fixed_decodes: fixed(Role::Decode),
             fixed_prefills: fixed(Role::Prefill),
@@ -65,6 +71,7 @@ impl<'a> Lineup<'a> {
 
 impl Router {
     pub(super) fn assign_roles(&mut self, now: Duration, elapsed: Duration) {
+        let is_in_grid = !self.is_full_mesh();
         let Self { links, groups, neighbourhood, teams, .. } = self;
         groups.retain(|id| links.iter().any(|it| it.node.group == id));
         let fit = |node: &NodeId| {
@@ -78,7 +85,7 @@ impl Router {
         let (mut changed, mut prefill_cache, mut all_cache) = (Vec::new(), 0.0, 0.0);
         for (id, group) in groups.iter_mut() {
             let is_member = |it: &&Link<Worker>| it.node.group == id;
-            let lineup = Lineup::new(neighbourhood, |node| fit(node).filter(is_member));
+            let lineup = Lineup::new(neighbourhood, is_in_grid, |node| fit(node).filter(is_member));
             let prefilling = Vec::from_iter(prefilling.iter().copied().filter(is_member));
             let [interactive, batch] =
                 [Class::Interactive, Class::Batch].map(|it| lineup.census(now, it, &prefilling));
