@@ -489,3 +489,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A new leader left its followers behind](a-new-leader-left-its-followers-behind.md)
 - [A resume had no reservation](a-resume-had-no-reservation.md)
 - [Links that flap put off a refusal](links-that-flap-put-off-a-refusal.md)
+- [A first token before its pass](a-first-token-before-its-pass.md)

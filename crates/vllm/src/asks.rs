@@ -30,6 +30,8 @@ pub(crate) struct Asks {
     /// Those that have a transfer, until that ends.
     sending: BTreeMap<Owner, Sending>,
     promises: Promises,
+    /// An ask's last page waits for the end of its promise, even if an earlier request has left it here.
+    pub(crate) holds_last_page: bool,
     /// Pages that were given to the sender before their promise had ended.
     pub(crate) pages_sent_early: u64,
 }
@@ -153,10 +155,11 @@ impl Asks {
     ) {
         let mut refused = Vec::new();
         for ask in &mut self.waiting {
-            let pins = source.pin(&ask.names, cache);
+            let is_pending = ask.promise.is_some_and(|it| self.promises.is_pending(it));
+            let ready = ask.names.len() - usize::from(is_pending && self.holds_last_page);
+            let pins = source.pin(&ask.names[..ready], cache);
             let count = pins.pages().len();
             ask.advanced_at = if count > 0 { now } else { ask.advanced_at };
-            let is_pending = ask.promise.is_some_and(|it| self.promises.is_pending(it));
             let mut is_loading = || {
                 let loader = ask.loader.filter(|&it| host.pages_found_for(it) > 0);
                 ask.loader =

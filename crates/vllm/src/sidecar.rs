@@ -112,6 +112,8 @@ impl<M: Memory> Sidecar<M> {
         self.cache.pool.follow_cache();
         self.source = Source::new(Sabotage::default());
         (self.fetches.trusts_sources, self.prefixes.engine_checks) = (true, true);
+        // No stream may begin before its own prompt has had its pass.
+        self.asks.holds_last_page = true;
         self
     }
 

@@ -4,9 +4,11 @@ use std::mem;
 use std::time::Duration;
 
 use baton_fake::{Action, Settings, sealed_bytes};
-use baton_protocol::Reply;
+use baton_pool::Key;
+use baton_protocol::{Call, Reply};
 use baton_transfer::Action as Transfer;
 use baton_transport::send::{self, ConnectionId};
+use baton_transport::verbs::Command;
 use baton_transport::{FaultyNic, FenceKind};
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -35,6 +37,8 @@ pub(crate) struct WorkerShell {
     peers: Peers,
     sockets: FxHashMap<ConnectionId, Socket>,
     writers: FxHashMap<Socket, Writer>,
+    /// Of each ticket that has been passed on or withdrawn: whether it was passed on.
+    fates: FxHashMap<Key, bool>,
     /// Taken from the pool in this round, to be sent at its end.
     filled: Vec<(Socket, Vec<u8>)>,
     /// Of its last input, by its own clock.
@@ -71,6 +75,7 @@ impl WorkerShell {
             peers: Peers::default(),
             sockets: FxHashMap::default(),
             writers: FxHashMap::default(),
+            fates: FxHashMap::default(),
             filled: Vec::new(),
             now: Duration::ZERO,
             step_frames: 0,
@@ -161,6 +166,7 @@ impl WorkerShell {
                 self.step_frames += 1;
                 streams += step.runs.len();
             }
+            self.follow_ticket(&action);
             self.carry_out(action, network);
         }
         if mem::take(&mut self.has_lost_nic) {
@@ -170,6 +176,17 @@ impl WorkerShell {
             self.streams = streams;
         }
         self.machine.worker.wake_at().into_iter().chain(self.machine.sender.wake_at()).min()
+    }
+
+    /// The drain fence takes a withdrawal for proof that no sender has the ticket.
+    fn follow_ticket(&mut self, action: &Action) {
+        let (key, is_passed_on) = match action {
+            Action::Call(_, Call::SendPages { destination, .. }) => (destination.ticket.key, true),
+            Action::Transfer(Transfer::Nic(Command::Withdraw(key))) => (*key, false),
+            _ => return,
+        };
+        let first = *self.fates.entry(key).or_insert(is_passed_on);
+        assert_eq!(first, is_passed_on, "a ticket was both passed on and withdrawn");
     }
 
     fn carry_out(&mut self, action: Action, network: &mut Network) {

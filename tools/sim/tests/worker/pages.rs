@@ -176,5 +176,7 @@ fn a_long_cached_prefix_leaves_before_its_prompt_has_had_a_pass() {
     prefill.run_ms(1000);
     assert_eq!(prefill.sent_pages().len(), 2000);
     prefill.call(GATEWAY, Call::Prefill(order(2, &tokens)));
-    assert_eq!(prefill.sent_pages().len(), 2000);
+    assert_eq!(prefill.sent_pages().len(), 1999);
+    prefill.run_ms(10);
+    assert_eq!(prefill.sent_pages().len(), 1);
 }
