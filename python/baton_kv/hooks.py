@@ -76,6 +76,17 @@ def cache_no_grammars() -> None:
     GrammarCompiler.__init__ = uncached  # type: ignore[method-assign]
 
 
+def send_every_image(config: Any) -> None:
+    """vLLM leaves out the tensors of those that are cached, as all of a decode's are. Until 0.33 there is
+    an older model runner, which gets a request only once, and needs them after a preemption.
+    """
+    from vllm.v1.core.sched import output
+
+    if config.model_config.is_multimodal_model and not getattr(config, "use_v2_model_runner", True):
+        find(output, "strip_covered_mm_data", "mm_features")
+        output.strip_covered_mm_data = lambda its, *_, **__: its  # type: ignore[attr-defined]
+
+
 def on_reset(manager: Any, notify: Callable[[], object]) -> None:
     """vLLM tells a connector only of `reset_external`, but the pool is a prefix cache too."""
     reset = find(manager, "reset_prefix_cache")

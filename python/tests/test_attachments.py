@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 import torch
-from clients import Json, ask, at_once, chat, prefill_half, prose, salted, verdict
+from clients import Answer, Json, ask, at_once, chat, prefill_half, prose, salted, verdict
 from fleet import HTTP, Vllm, started, wait_until
 from gateway import (
     Fleet,
@@ -130,7 +130,7 @@ def rig(logs: Path) -> Iterator[Rig]:
         vllm.command += ["--enable-lora", "--max-lora-rank=8", "--max-num-seqs=8"]
         vllm.command += ["--trust-request-mm-kwargs"]
         vllm.command += ["--limit-mm-per-prompt.video=0", "--max-num-batched-tokens=128"]
-        vllm.environment["VLLM_ALLOW_RUNTIME_LORA_UPDATING"] = "1"
+        vllm.environment |= {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", "VLLM_SERVER_DEV_MODE": "1"}
     with started(plain), behind_gateways(engines, 2, "--ttft-objective=60s") as fleet:
         plain.wait_until_ready()
         folders = [save_adapter(logs / it, seed) for seed, it in enumerate(["first", "second"])]
@@ -337,6 +337,29 @@ def test_a_request_goes_only_to_workers_with_one_version_of_its_adapter(
         HTTP.post(f"{vllm.url}/v1/unload_lora_adapter", json={"lora_name": "routed"})
     rig.wait_for_models("routed", is_listed=False)
     assert Stream(requests[0]).read(rig.apis[0]).error == "model_not_found"
+
+
+def test_a_decode_encodes_an_image_again_once_a_preemption_has_lost_its_blocks(rig: Rig) -> None:
+    decode, reset = rig.decodes[0], "reset_prefix_cache?reset_running_requests=true"
+
+    def was_preempted() -> bool:
+        request = salted(about(image(picture(14)), max_tokens=150))
+        handle = prefill_half(rig.prefill, request)["kv_transfer_params"]
+        body = request | {"kv_transfer_params": handle, "stream": True}
+        answer = Answer(f"{decode.url}/v1/chat/completions", body, status=200)
+        with HTTP.stream("POST", answer.url, json=body) as response:
+            lines = response.iter_lines()
+            first = next(lines)
+            for route in "pause?mode=keep", reset, "resume":
+                HTTP.post(f"{decode.url}/{route}").raise_for_status()
+            for line in first, *lines:
+                if line.startswith("data: {"):
+                    answer.take(json.loads(line.removeprefix("data:")))
+        assert verdict(answer, ask(rig.plain, request)) in ("right", "near tie")
+        return rig.recomputed(cause="preempted") > before
+
+    before = rig.recomputed(cause="preempted")
+    wait_until(was_preempted, "an answer was preempted")
 
 
 def test_an_answer_keeps_its_images_and_its_version_of_an_adapter_when_its_decode_dies(
