@@ -8,6 +8,7 @@ vLLM's prefix cache go by that name, and no rank loads other files under it.
 import dataclasses
 import functools
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from threading import Lock
 from typing import Any
@@ -131,6 +132,23 @@ def load_only_what_is_named() -> None:
         return weights
 
     WorkerLoRAManager._load_adapter = load_adapter  # type: ignore[assignment, method-assign]
+
+
+def adapt_only_who_asked() -> None:
+    """On a CPU, 0.32 takes the slot -1, which means none, for the last. A request for the base model
+    would get the adapter of another in its batch, and so would the pages that it leaves.
+    """
+    from vllm.lora.ops.torch_ops import lora_ops
+    from vllm.lora.punica_wrapper import punica_cpu
+
+    def masked(
+        expand: Any, inputs: Any, weights: Any, output: Any, slots: Any, *more: Any, **named: Any
+    ) -> None:
+        expand(inputs * (slots >= 0)[:, None], weights, output, slots, *more, **named)
+
+    for module, name in product((lora_ops, punica_cpu), ("bgmv_expand", "bgmv_expand_slice")):
+        expand = find(module, name, "inputs", "lora_indices_tensor")
+        setattr(module, name, functools.partial(masked, expand))
 
 
 # Each with its inode, its size, and when it last changed.

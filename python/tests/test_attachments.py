@@ -339,6 +339,13 @@ def test_a_request_goes_only_to_workers_with_one_version_of_its_adapter(
     assert Stream(requests[0]).read(rig.apis[0]).error == "model_not_found"
 
 
+def test_the_base_model_gets_no_adapter_from_another_request_in_its_batch(rig: Rig) -> None:
+    load("first", rig.first, *rig.fleet.engines)
+    rig.wait_for_models("first")
+    requests = [chat(TEXT, model=it, max_tokens=60, ignore_eos=True) for it in ("first", "model")]
+    rig.expect(at_once(lambda it: Stream(plainly(salted(it))).insist(rig.apis), requests * 3))
+
+
 def test_a_decode_encodes_an_image_again_once_a_preemption_has_lost_its_blocks(rig: Rig) -> None:
     decode, reset = rig.decodes[0], "reset_prefix_cache?reset_running_requests=true"
 
