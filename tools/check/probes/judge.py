@@ -172,11 +172,15 @@ def lost_power(call, cancels, record):
     return grounds.LOST_POWER and any(f.get("silent") for f in faults(record, call.sent, min(dues), call.url, ("kill",), 0))
 
 
+def is_unlogged(call) -> bool:
+    return bool(call.status) and call.headers.get("x-baton-resumable") == "false"
+
+
 def ending(call, twins, cancels, record, v, has_room):
     v.check("streams", not call.oddities, f"{name(call)}: {call.oddities}")
     if call.status:
         v.check("streams", call.headers.get("x-request-id") == call.id or call.expect, f"{name(call)}: ID not echoed")
-    if call.status and call.headers.get("x-baton-resumable") == "false":
+    if is_unlogged(call):
         v.check("retries", is_out_of_touch(record, call.sent, call.ended, call.url), f"{name(call)} was unlogged without need")
     if call.status not in (None, 200) and isinstance(call.error, dict):
         right = STATUS.get(call.ending) == call.status and {"message", "type", "param", "code"} <= set(call.error)
@@ -190,7 +194,7 @@ def ending(call, twins, cancels, record, v, has_room):
         call.expect: True,
         "cancelled": any(c["sent"] <= call.ended for c in cancels),
         "timeout": call.timeout_ms and call.ended >= call.sent + call.timeout_ms / 1000 - 0.002,
-        "expired": grounds.UNLOGGED and any(t is not call and t.headers.get("x-baton-resumable") == "false" for t in twins),
+        "expired": grounds.UNLOGGED and any(t is not call and is_unlogged(t) for t in twins),
         "busy": not call.text and (not has_room or may_refuse(*span, call.url)),
         # A stream that has begun outlives every fault but the end of its own gateway's drain.
         "unavailable": grounds.DRAIN_ENDS and faults(*span, call.url, ("drain",), 0) if call.text else may_refuse(*span, call.url),

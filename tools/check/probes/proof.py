@@ -31,6 +31,9 @@ def lies():
         call.ending, call.ended = "hung", call.sent + 100
         record.faults.append({"kind": "kill", "silent": True, "url": call.url, "start": call.ended - 1, "end": call.ended})
 
+    def unanswered_retry(record, call):
+        record.calls.append(call.again(call.url, sent=call.ended, ended=call.ended + 0.01, ending="broken"))
+
     def among_three(kind, tell):
         """Another gateway has that fault, from 1 s before the call to just before its first token."""
 
@@ -76,6 +79,7 @@ def lies():
         ("honesty", "an answer that comes too soon", lambda record, call: setattr(call, "sent", call.ended - 0.3)),
         ("errors", "a cancel that nobody sent", lambda record, call: setattr(call, "ending", "cancelled")),
         ("errors", "a hang long before the power was lost", early_hang),
+        ("errors", "a retry that a running gateway hangs up on, with no reply", unanswered_retry),
     ]
 
 
