@@ -296,6 +296,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Text after a call lost its log-probabilities](text-after-a-call-lost-its-logprobs.md)
 - [The outside check had no engine that samples](the-check-had-no-engine-that-samples.md)
 - [The judges had excuses that the promises do not](the-judges-had-excuses-that-the-promises-do-not.md)
+- [The probes' judge crashed on a retry with no reply](the-probes-judge-crashed-on-a-retry-with-no-reply.md)
 - [vllm-router doubles echoed log-probabilities](the-router-doubles-echoed-logprobs.md)
 - [Two answers with one text](two-answers-with-one-text.md)
 - [Two lists of replicas made two tables](two-lists-made-two-tables.md)
