@@ -96,6 +96,8 @@ class Server:
     def family(self) -> list[psutil.Process]:
         """Every process that it started, orphans too."""
         members = []
+        # With its cache, psutil would leave out for one round a process whose id has been reused.
+        psutil.process_iter.cache_clear()
         for process in psutil.process_iter():
             with suppress(ProcessLookupError, psutil.Error):
                 if os.getsid(process.pid) == self.process.pid and process.status() != "zombie":
