@@ -67,7 +67,7 @@ def check_support(config: VllmConfig, cache: KVCacheConfig | None) -> None:
         ),
         # Its sampler reads the temperature from memory that nothing has written.
         "speculative decoding on CPU, which draws wrong tokens": (
-            config.speculative_config is not None and config.device_config.device_type == "cpu"
+            cache and config.speculative_config and config.device_config.device_type == "cpu"
         ),
         "weights that are sent to it while it runs": config.weight_transfer_config is not None,
         # It would find an image's embeddings under the name that a client has given.

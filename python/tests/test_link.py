@@ -102,6 +102,7 @@ def test_each_cache_is_reported_as_it_fills_and_evicts(prefill: Attached) -> Non
         """Returns the labels that a hit on its whole blocks needs at their end."""
         prefill.advance(request := prefill.start(text(end + 5)), 1000)
         engine.finish(request)
+        engine.settle()
         return {label(request, end, it.number) for it in groups.all if it.is_cached}
 
     first = compute()
@@ -125,8 +126,13 @@ def test_the_pool_evicts_a_prompt_that_another_machine_keeps_before_an_older_one
         prefill = Attached(engine)
 
         def compute() -> Request:
-            prefill.advance(request := prefill.start(text(20 * BLOCK + 5)), 1000)
+            """Each chunk is saved before the next. A page that is still on its way is not touched again."""
+            request = prefill.start(text(20 * BLOCK + 5))
+            while not request.is_finished():
+                prefill.advance(request, 3 * BLOCK)
+                engine.settle()
             engine.finish(request)
+            engine.settle()
             return request
 
         def is_pooled(request: Request, blocks: int) -> bool:

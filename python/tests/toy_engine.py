@@ -19,7 +19,7 @@ from typing import Any
 from unittest import mock
 
 import torch
-from fleet import MODEL, SECRET
+from fleet import HTTP, MODEL, SECRET
 from vllm import SamplingParams
 from vllm.config import KVTransferConfig, VllmConfig, set_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -212,10 +212,22 @@ class Engine:
         self.answer(tokens, 1, do_remote_decode=True, **params)
         return dict(self.handles[self.last])
 
-    def evict(self) -> None:
-        """Empties vLLM's own cache and fills it with noise. The pool stays."""
+    def wait_for_saves(self) -> None:
         for batch in self.worker._rank.saving.under_way():
             batch.copied.result()
+
+    def settle(self) -> None:
+        """Waits until its saves are sealed, and a step has reported them."""
+        self.wait_for_saves()
+        status = f"http://{self.connector._sidecars[0].admin}/status"
+        deadline = time.monotonic() + 30
+        while HTTP.get(status).json()["pages"]["live"]:
+            assert time.monotonic() < deadline
+        self.step()
+
+    def evict(self) -> None:
+        """Empties vLLM's own cache and fills it with noise. The pool stays."""
+        self.wait_for_saves()
         manager = self.scheduler.kv_cache_manager
         manager.evict_blocks(set(range(len(self.memory))))
         self.memory[:] = torch.randint(1 << 40, self.memory.shape).numpy()
