@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{Append, Appends, LeaseId, Outcome, Rejection, StreamId};
-use baton_runtime::prefetch_line;
+use baton_runtime::{prefetch, prefetch_bytes};
+use smallvec::SmallVec;
 
 use super::answer::{Answer, Run};
 use super::record::Record;
 use super::records::{Place, Records};
+use super::tails::Tail;
 use super::{Head, Planted, RuleMistake, Table};
 
 /// A stream is touched once in a decode step, and is in no cache by then. So many are fetched together.
@@ -28,43 +30,40 @@ impl Table {
     pub(super) fn append_all(&mut self, lease: LeaseId, appends: &Appends) -> Outcome {
         let Self { head, leases, records, planted, .. } = self;
         let (held, mut rejected) = (&leases[&lease].held, Vec::new());
-        let (mut appends, mut group) =
-            ((0..).zip(appends.iter()), Vec::with_capacity(GROUP_APPENDS));
+        let mut appends = (0..).zip(appends.iter());
+        let mut group = SmallVec::<[_; GROUP_APPENDS]>::new();
         loop {
+            let tails = records.tails.of_lease(lease);
             for (index, append) in appends.by_ref().take(GROUP_APPENDS) {
                 // Its gateway takes all to have lost, which is always safe.
                 let Ok(append) = append else { return Outcome::Conflict };
-                records
-                    .tails
-                    .get_mut(lease, append.slot)
-                    .into_iter()
-                    .for_each(|it| prefetch_line(it));
-                group.push((index, None, append));
+                tails.get(append.slot.0 as usize).into_iter().for_each(prefetch);
+                group.push((index, append));
             }
             if group.is_empty() {
                 break;
             }
-            for (_, place, append) in &mut group {
-                if !records.tails.get_mut(lease, append.slot).is_some_and(|it| it.takes(append)) {
-                    *place = held.get(append.slot).inspect(|&it| records.prefetch(it));
+            let untaken = group.iter().filter(|(_, it)| tail_for(tails, it).is_none());
+            let places: SmallVec<[_; GROUP_APPENDS]> =
+                untaken.filter_map(|(_, it)| held.get(it.slot)).collect();
+            places.iter().for_each(|&it| records.prefetch(it));
+            for answer in places.iter().filter_map(|&it| records.at(it).answer.as_ref()) {
+                prefetch_bytes(answer.log.as_ptr_range().end.cast(), size_of::<Tail>());
+            }
+            let mut tails = records.tails.of_lease(lease);
+            for (index, append) in group.drain(..) {
+                if let Some(tail) = tail_for(tails, &append) {
+                    tail.push(head.now, &append);
+                    continue;
                 }
-            }
-            for answer in group.iter().filter_map(|it| records.at(it.1?).answer.as_ref()) {
-                prefetch_line(answer.log.as_ptr_range().end);
-            }
-            for (index, _, append) in group.drain(..) {
                 let run = Run { lease, slot: append.slot, number: append.run };
-                match records.tails.get_mut(lease, run.slot).filter(|it| it.takes(&append)) {
-                    Some(tail) => tail.push(head.now, &append),
-                    None => {
-                        let result = held.get(run.slot).ok_or(Rejection::Lost).and_then(|place| {
-                            append_at(head, records, *planted, place, run, append)?;
-                            records.begin_tail(place);
-                            Ok(())
-                        });
-                        rejected.extend(result.err().map(|it| (index, it)));
-                    }
-                }
+                let result = held.get(run.slot).ok_or(Rejection::Lost).and_then(|place| {
+                    append_at(head, records, *planted, place, run, append)?;
+                    records.begin_tail(place);
+                    Ok(())
+                });
+                rejected.extend(result.err().map(|it| (index, it)));
+                tails = records.tails.of_lease(lease);
             }
         }
         Outcome::Appended(rejected)
@@ -75,6 +74,11 @@ impl Table {
         let is_named = |it: &&mut Answer| it.beginning.as_ref().is_some_and(|it| it.name == name);
         answer.filter(is_named).into_iter().for_each(|it| it.note_delivered(tokens));
     }
+}
+
+/// The tail of its slot, if that takes the append.
+fn tail_for<'a>(tails: &'a mut [Tail], append: &Append) -> Option<&'a mut Tail> {
+    tails.get_mut(append.slot.0 as usize).filter(|it| it.takes(append))
 }
 
 /// Returns the record's answer, if the append wins it.

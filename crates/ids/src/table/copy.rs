@@ -108,7 +108,11 @@ impl Table {
         while let Some(at) = next.filter(|_| left > bytes_max / 2) {
             let part;
             (part, next) = self.part(reader, at, left);
-            let chunk = minicbor::to_vec(Chunk(part)).expect("it is plain data");
+            let mut chunk = Vec::with_capacity(match &part {
+                Part::Records(it) => it.iter().map(|it| RECORD_BYTES as usize + it.1.len()).sum(),
+                _ => 0,
+            });
+            minicbor::encode(Chunk(part), &mut chunk).expect("it is plain data");
             left = left.saturating_sub(chunk.len());
             chunks.push(chunk.into());
         }
@@ -135,7 +139,10 @@ impl Table {
                 let next = rest.next().map(|(name, _)| Next::TombstonesFrom(name));
                 (Part::Tombstones(taken), next.or(Some(Next::RecordsAfter(None))))
             }
-            Next::RecordsAfter(last) => records_of(self.viewed(reader, after(last)), bytes_max),
+            Next::RecordsAfter(last) => {
+                records.prefetch_from(after(last), bytes_max);
+                records_of(self.viewed(reader, after(last)), bytes_max)
+            }
             Next::LogFrom(key, start) => {
                 let log = self.viewed(reader, Bound::Included(key)).next().map(|(_, log)| log);
                 let (bytes, next) = piece_of_log(key, &log.unwrap_or_default(), start, bytes_max);

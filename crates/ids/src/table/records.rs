@@ -15,6 +15,8 @@ use std::time::Duration;
 use baton_protocol::RequestKey;
 use baton_protocol::table::Id;
 use baton_runtime::prefetch;
+use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::Settings;
 use super::answer::Mark;
@@ -27,6 +29,8 @@ use crate::MEMORY;
 
 /// Records lie in pages, so that growth never moves them all.
 const PAGE_RECORDS: usize = 256;
+
+const PREFETCHED_TOGETHER: usize = 32;
 
 /// One entry forgets at most so many records of each kind, so that a cancel never waits long behind that.
 const FORGOTTEN_PER_ENTRY_MAX: usize = 2048;
@@ -177,6 +181,22 @@ impl Records {
     /// In the order of their keys.
     pub(super) fn range(&self, keys: impl RangeBounds<RequestKey>) -> impl Iterator<Item = Place> {
         self.places.range(keys).map(|(_, &place)| place)
+    }
+
+    /// Begins to load the records from that key on, as far as about so many bytes of them.
+    pub(super) fn prefetch_from(&self, start: Bound<RequestKey>, mut bytes: usize) {
+        let places = self.range((start, Bound::Unbounded));
+        for group in &places.chunks(PREFETCHED_TOGETHER) {
+            let group = SmallVec::<[_; PREFETCHED_TOGETHER]>::from_iter(group);
+            group.iter().for_each(|&it| self.prefetch(it));
+            for answer in group.iter().filter_map(|&it| self.at(it).answer.as_ref()) {
+                answer.beginning.as_deref().into_iter().for_each(prefetch);
+                prefetch(&answer.log[..]);
+                bytes = bytes.saturating_sub(answer.log.len());
+            }
+            let Some(left) = bytes.checked_sub(group.len() * RECORD_BYTES as usize) else { return };
+            bytes = left;
+        }
     }
 
     /// Those of the reader's view, each with its log apart, and with no tail.

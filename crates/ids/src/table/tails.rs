@@ -1,4 +1,4 @@
-//! The last few tokens of each running answer, which wait in one cache line beside its gateway's others.
+//! The last few tokens of each running answer, which wait in two cache lines beside its gateway's others.
 //!
 //! A record and the end of its log are in no cache when the next token comes, and nor are their pages'
 //! addresses. So most appends touch only a tail. A tail changes no outcome: it is a part of its answer,
@@ -12,28 +12,29 @@ use rustc_hash::FxHashMap;
 
 use super::answer::{Answer, Run, TOKEN_BYTES};
 
-const TAIL_TOKENS: usize = 8;
+const TAIL_TOKENS: usize = 24;
 
 /// The default takes nothing.
 #[derive(Clone, Copy, Debug, Default)]
-#[repr(align(64))]
+#[repr(align(128))]
 pub(super) struct Tail {
     run: u32,
     /// The log's length, with these tokens.
     length: u32,
     delivered: u32,
     grew_at: Duration,
-    bytes_used: u8,
+    count: u8,
     /// No more than the answer has room for.
-    bytes_max: u8,
-    bytes: [u8; TAIL_TOKENS * TOKEN_BYTES],
+    count_max: u8,
+    tokens: [[u8; TOKEN_BYTES]; TAIL_TOKENS],
 }
 
 impl Tail {
     /// Whether the append would win, and fits.
     pub(super) fn takes(&self, append: &Append) -> bool {
         (append.run, append.position) == (self.run, self.length)
-            && (1..=usize::from(self.bytes_max - self.bytes_used)).contains(&append.tokens.len())
+            && (1..=usize::from(self.count_max - self.count) * TOKEN_BYTES)
+                .contains(&append.tokens.len())
             && append.tokens.len().is_multiple_of(TOKEN_BYTES)
             && append.logprobs.is_none()
             && append.extras.is_none()
@@ -41,14 +42,15 @@ impl Tail {
 
     pub(super) fn push(&mut self, now: Duration, append: &Append) {
         let Append { tokens, position, delivered, .. } = *append;
-        self.bytes[self.bytes_used.into()..][..tokens.len()].copy_from_slice(tokens);
-        self.bytes_used += tokens.len() as u8;
-        self.length += (tokens.len() / TOKEN_BYTES) as u32;
+        for token in tokens.as_chunks().0 {
+            self.tokens[usize::from(self.count)] = *token;
+            (self.count, self.length) = (self.count + 1, self.length + 1);
+        }
         (self.delivered, self.grew_at) = (self.delivered.max(delivered.min(position)), now);
     }
 
     pub(super) fn tokens(&self) -> &[u8] {
-        &self.bytes[..self.bytes_used.into()]
+        self.tokens[..self.count.into()].as_flattened()
     }
 
     /// Those from that position on. None of them if it begins later.
@@ -59,14 +61,14 @@ impl Tail {
 
     /// Gives its answer all but its tokens.
     pub(super) fn amend(&self, answer: &mut Answer) {
-        if self.bytes_used > 0 {
+        if self.count > 0 {
             (answer.delivered, answer.grew_at) = (self.delivered, self.grew_at);
         }
     }
 
     pub(super) fn summary(&self, answer: &Answer, now: Duration) -> Summary {
         let (summary, Self { length, delivered, grew_at, .. }) = (answer.summary(now), *self);
-        match self.bytes_used {
+        match self.count {
             0 => summary,
             _ => Summary { length, delivered, idle_for: now - grew_at, ..summary },
         }
@@ -78,8 +80,9 @@ impl Tail {
 pub(super) struct Tails(FxHashMap<LeaseId, Vec<Tail>>);
 
 impl Tails {
-    pub(super) fn get_mut(&mut self, lease: LeaseId, Slot(slot): Slot) -> Option<&mut Tail> {
-        self.0.get_mut(&lease)?.get_mut(slot as usize)
+    /// By slot.
+    pub(super) fn of_lease(&mut self, lease: LeaseId) -> &mut [Tail] {
+        self.0.get_mut(&lease).map_or(&mut [], |it| it)
     }
 
     pub(super) fn of(&self, answer: &Answer) -> Tail {
@@ -96,18 +99,19 @@ impl Tails {
         let (tails, length) = (self.0.entry(lease).or_default(), answer.length());
         let tokens = TAIL_TOKENS.min(CONTEXT_TOKENS_MAX.saturating_sub(length as usize));
         let room = answer.room.saturating_sub(answer.log.len() as u64);
-        let bytes_max = room.min((tokens * TOKEN_BYTES) as u64) as u8;
+        let count_max = (room / TOKEN_BYTES as u64).min(tokens as u64) as u8;
         tails.resize(tails.len().max(slot as usize + 1), Tail::default());
         tails[slot as usize] =
-            Tail { run: number, length, delivered: answer.delivered, bytes_max, ..Tail::default() };
+            Tail { run: number, length, delivered: answer.delivered, count_max, ..Tail::default() };
     }
 
     /// Moves the answer's tail into it.
     pub(super) fn end(&mut self, answer: &mut Answer) {
-        if let Some(tail) = answer.writer.and_then(|it| self.get_mut(it.lease, it.slot)) {
-            let tail = std::mem::take(tail);
+        let Some(Run { lease, slot: Slot(slot), .. }) = answer.writer else { return };
+        if let Some(tail) = self.of_lease(lease).get_mut(slot as usize) {
             answer.log.extend_from_slice(tail.tokens());
             tail.amend(answer);
+            (tail.count, tail.count_max) = (0, 0);
         }
     }
 

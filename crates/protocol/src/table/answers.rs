@@ -134,13 +134,40 @@ impl Appends {
 
     /// Decodes them. Nothing follows an error.
     pub fn iter(&self) -> impl Iterator<Item = Result<Append<'_>, minicbor::decode::Error>> {
-        let mut decoder = Decoder::new(&self.0);
+        let mut rest = &self.0[..];
         std::iter::from_fn(move || {
-            let end = self.0.len();
-            (decoder.position() < end)
-                .then(|| decoder.decode().inspect_err(|_| decoder.set_position(end)))
+            if let Some((append, after)) = decode_bare(rest) {
+                rest = after;
+                return Some(Ok(append));
+            }
+            let mut decoder = Some(Decoder::new(rest)).filter(|_| !rest.is_empty())?;
+            let append = decoder.decode();
+            rest = if append.is_ok() { &rest[decoder.position()..] } else { &[] };
+            Some(append)
         })
     }
+}
+
+/// Decodes a later append of a run, if it has only a few tokens, and returns what follows it. Nearly every
+/// append is such, and the general decoder takes several times as long.
+#[inline(always)]
+fn decode_bare(bytes: &[u8]) -> Option<(Append<'_>, &[u8])> {
+    // These are CBOR's heads of an array of six, of `false`, and of up to 23 bytes.
+    let (slot, rest) = decode_u32(bytes.strip_prefix(&[0x86])?)?;
+    let (run, rest) = decode_u32(rest)?;
+    let (position, rest) = decode_u32(rest.strip_prefix(&[0xf4])?)?;
+    let (delivered, [head @ 0x40..=0x57, rest @ ..]) = decode_u32(rest)? else { return None };
+    let (tokens, rest) = rest.split_at_checked(usize::from(head - 0x40))?;
+    Some((Append { slot: Slot(slot), run, position, delivered, tokens, ..Append::default() }, rest))
+}
+
+/// It has no branch on the number's width, which no processor could predict.
+#[inline(always)]
+fn decode_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let &[head @ 0..=26, a, b, c, d, ..] = bytes else { return None };
+    let width = (1 << head.saturating_sub(23)) / 2;
+    let wide = (u64::from(u32::from_be_bytes([a, b, c, d])) >> (32 - 8 * width)) as u32;
+    Some((wide | (u32::from(head) * u32::from(width == 0)), &bytes[1 + width..]))
 }
 
 /// Why an append was not committed.
@@ -188,4 +215,29 @@ pub struct Unbilled {
     pub beginning: Beginning,
     #[n(1)]
     pub delivered: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bare_appends_are_read_as_the_general_decoder_reads_them() {
+        let numbers = [0, 23, 24, 255, 256, 65_535, 65_536, u32::MAX];
+        for case in 0..1 << 13 {
+            let [slot, run, position, delivered] = [0, 3, 6, 9].map(|it| numbers[case >> it & 7]);
+            let (slot, tokens) = (Slot(slot), &[0xf4; 20][..[4, 20][case >> 12]]);
+            let append = Append { slot, run, position, delivered, tokens, ..Append::default() };
+            let mut encoded = minicbor::to_vec(&append).unwrap();
+            assert_eq!(decode_bare(&encoded), Some((append, &[][..])));
+            for at in 0..encoded.len() {
+                assert_eq!(decode_bare(&encoded[..at]), None);
+                encoded[at] ^= 1 << (at % 8);
+                if let Some((append, _)) = decode_bare(&encoded) {
+                    assert_eq!(minicbor::decode(&encoded).ok(), Some(append));
+                }
+                encoded[at] ^= 1 << (at % 8);
+            }
+        }
+    }
 }
