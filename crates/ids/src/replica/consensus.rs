@@ -208,7 +208,7 @@ impl Consensus {
             self.pacing.set_spares(self.spare_followers());
         }
         self.pacing.pass(TICK * ticks);
-        self.timeouts.set_sync_time(sync_time);
+        self.timeouts.set_delays(sync_time, backlog);
         let has_followers = self.is_leader() && self.replicas > 1;
         let log_ends = has_followers.then(|| (self.last().index, self.committed()));
         if self.sluggishness.must_resign(TICK * ticks, log_ends, 3 * sync_time + backlog) {
@@ -220,7 +220,7 @@ impl Consensus {
                 self.node.tick();
                 let raft = &self.node.raft;
                 if self.is_leader() && raft.election_elapsed + 1 == raft.election_timeout() {
-                    self.timeouts.note_backlog(backlog);
+                    self.timeouts.note_roll_call();
                 }
             } else if self.is_leader() {
                 // Heartbeats keep their pace.
@@ -301,6 +301,7 @@ impl Consensus {
         let raft = &mut self.node.raft;
         if raft.leader_id == raft_id(ordinal) {
             raft.election_elapsed = raft.election_elapsed.max(raft.election_timeout());
+            self.timeouts.note_resignation();
         }
     }
 

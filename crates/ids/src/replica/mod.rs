@@ -69,6 +69,8 @@ const ENTRY_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const ENTRIES_PER_SYNC_MAX: u32 = 16;
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(25);
 
+const NAPS_PER_ENTRY: u32 = 4;
+
 #[derive(Debug)]
 pub enum Action {
     /// To the replica of its shard with that ordinal. It may be lost.
@@ -282,6 +284,15 @@ impl Replica {
         }
     }
 
+    /// For how long its thread may leave messages unread, to take many at a time.
+    pub fn nap(&self) -> Duration {
+        if self.is_leader() {
+            self.service.gathering_time() / NAPS_PER_ENTRY
+        } else {
+            Duration::ZERO
+        }
+    }
+
     pub fn table(&self) -> Option<&Table> {
         self.member.as_ref().map(|member| &member.table)
     }
@@ -418,7 +429,7 @@ impl Replica {
         let Some(member) = self.member.as_mut().filter(|_| now >= self.propose_at) else {
             return false;
         };
-        let interval = member.sync_time() / ENTRIES_PER_SYNC_MAX;
+        let interval = self.service.gathering_time().max(member.sync_time() / ENTRIES_PER_SYNC_MAX);
         // A leader with nothing in flight could never commit again.
         let is_idle = member.consensus.committed() == member.consensus.last().index;
         while member.consensus.can_propose()

@@ -21,6 +21,8 @@ pub(super) struct Timeouts {
     election_timeout: Duration,
     /// How long a vote may wait for a disk: for the write in flight, and then for its own.
     disk_wait: Duration,
+    /// For how long the log's entries may keep another replica from answering.
+    backlog: Duration,
     /// No tick counts for so long.
     pause: Duration,
     /// It has paused for another's campaign since it last had a leader or cast a vote.
@@ -35,6 +37,7 @@ impl Timeouts {
         Self {
             election_timeout,
             disk_wait: Duration::ZERO,
+            backlog: Duration::ZERO,
             pause: Duration::ZERO,
             has_yielded: false,
             still_for: Duration::ZERO,
@@ -42,8 +45,8 @@ impl Timeouts {
         }
     }
 
-    pub fn set_sync_time(&mut self, time: Duration) {
-        self.disk_wait = (2 * time).min(DISK_WAIT_MAX);
+    pub fn set_delays(&mut self, sync_time: Duration, backlog: Duration) {
+        (self.disk_wait, self.backlog) = ((2 * sync_time).min(DISK_WAIT_MAX), backlog);
     }
 
     pub fn note_commit(&mut self) {
@@ -55,7 +58,11 @@ impl Timeouts {
     }
 
     pub fn note_leader(&mut self) {
-        (self.pause, self.has_yielded) = (Duration::ZERO, false);
+        (self.pause, self.has_yielded) = (self.backlog, false);
+    }
+
+    pub fn note_resignation(&mut self) {
+        self.pause = self.pause.saturating_sub(self.backlog);
     }
 
     /// That candidate will be silent until its disk has its vote. To stand meanwhile would split the votes.
@@ -71,9 +78,9 @@ impl Timeouts {
         (self.pause, self.has_yielded) = (self.disk_wait + stagger, false);
     }
 
-    /// A leader is about to count who has answered it. Some answers may wait behind that much work.
-    pub fn note_backlog(&mut self, time: Duration) {
-        self.pause = self.pause.max(time);
+    /// A leader is about to count who has answered it.
+    pub fn note_roll_call(&mut self) {
+        self.pause = self.pause.max(self.backlog);
     }
 
     /// Lets a tick pass, and says whether it counts.

@@ -4,6 +4,7 @@
 //! leader, and replies when that comes back in the log. Nothing here needs to last. Whoever gets no
 //! answer asks again.
 
+mod load;
 mod queue;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +16,7 @@ use baton_protocol::table::{
     Batch, Call, Command, Leader, LeaseId, Proposal, Reply, Standing, TableId, TableTime,
 };
 
+use self::load::Load;
 use self::queue::{Queue, end_of, skip_to};
 use crate::table::{Entry, Notice, Planted, Settings, Table, UnknownRules};
 use crate::{Forecasts, OF_A_SLOW_OPEN, READS_PER_CALL_MAX};
@@ -52,6 +54,7 @@ pub struct Service {
     /// The number of each operator's order.
     operators: BTreeMap<CallerId, u64>,
     guesses_left: usize,
+    load: Load,
     /// As it was last told.
     now: Duration,
     pub(crate) forecasts: Forecasts,
@@ -88,6 +91,7 @@ impl Service {
             gateways: BTreeMap::new(),
             operators: BTreeMap::new(),
             guesses_left: GUESSES_PER_SECOND_MAX,
+            load: Load::default(),
             now: Duration::ZERO,
             forecasts: Forecasts::default(),
             planted: Planted::default(),
@@ -120,6 +124,7 @@ impl Service {
     /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
     pub fn set_standing(&mut self, now: Duration, standing: Option<Standing>) {
         self.forecasts.pass_time(now);
+        self.load.pass(now.saturating_sub(self.now));
         if mem::replace(&mut self.now, now).as_secs() != now.as_secs() {
             self.guesses_left = GUESSES_PER_SECOND_MAX;
         }
@@ -269,9 +274,14 @@ impl Service {
         Some(Entry { elapsed, settings, proposals })
     }
 
-    /// For how long a leader's entries may keep its followers from answering.
+    /// For how long the log's entries may keep another replica from answering.
     pub fn backlog(&self) -> Duration {
-        self.lead.as_ref().map_or(Duration::ZERO, |it| it.queue.backlog())
+        self.load.patience() + self.lead.as_ref().map_or(Duration::ZERO, |it| it.queue.backlog())
+    }
+
+    /// For how long proposals should gather. It is zero unless the table is busy.
+    pub fn gathering_time(&self) -> Duration {
+        self.load.gathering_time()
     }
 
     pub fn has_proposals(&self) -> bool {
@@ -286,6 +296,7 @@ impl Service {
     /// Applies a committed entry, and answers those who wait for it here.
     pub fn apply(&mut self, table: &mut Table, entry: Entry) -> Result<(), UnknownRules> {
         let mut commit_time = Duration::ZERO;
+        self.load.add(entry.proposals.iter().map(queue::time_to_apply).sum());
         if let Some(lead) = &mut self.lead {
             entry.proposals.iter().for_each(|it| lead.queue.note_applied(it));
             let own = lead.unapplied.pop_front_if(|it| it.1 == entry.elapsed);

@@ -179,6 +179,10 @@ pub(super) fn skip_to(batch: &mut Batch, number: u64) -> bool {
     skipped == 0 || !batch.commands.is_empty()
 }
 
+pub(super) fn time_to_apply(proposal: &Proposal) -> Duration {
+    COMMAND_TIME * commands_in(proposal) as u32
+}
+
 fn commands_in(proposal: &Proposal) -> usize {
     let weight = |command: &Command| match command {
         Command::Append(appends) => 1 + appends.0.len() / APPENDED_BYTES_PER_COMMAND,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use baton_protocol::CallerId;
 use baton_protocol::table::{Call, Shard, Standing};
-use baton_runtime::{Connection, Driver, Link, Secret, Shell, Trouble, net};
+use baton_runtime::{Connection, Driver, Link, Secret, Shell, Trouble, net, set_nap};
 use tokio::net::TcpListener;
 
 use self::links::Dialler;
@@ -222,6 +222,7 @@ impl Shell for ReplicaShell {
             }
         }
         self.log_changes();
+        set_nap(self.replica.nap());
         Some(self.replica.wake_at())
     }
 }

@@ -202,6 +202,29 @@ fn slow_syncs_do_not_cap_the_rate_of_commands() {
 }
 
 #[test]
+fn a_busy_table_keeps_its_leader_though_threads_are_late_and_soon_replaces_a_dead_one() {
+    let mut world = World::idle(Conditions::of(3), 0);
+    let [leader, followers @ ..] = world.leader_first::<3>();
+    let standing = world.replica(leader).standing();
+    for round in 0..800 {
+        let commands = vec![Command::Close { slot: Slot(0), was_admitted: false }; 1200];
+        let (lease, sent_at) = (LeaseId::new(10 + round), None);
+        let batch = Proposal::Batch(Batch { lease, acknowledged: 0, first: 0, commands, sent_at });
+        world.replica_mut(leader).handle_call(GATEWAY.0, Call::Propose(TABLE, batch));
+        let late = match round {
+            400 => &[leader][..],
+            600 => &followers,
+            _ => &[],
+        };
+        late.iter().for_each(|&it| world.machines[it].runs_at = world.now + 200);
+        world.run(10);
+        assert_eq!(world.replica(leader).standing(), standing, "in round {round}");
+    }
+    world.kill(leader, 10_000);
+    world.run_until(450, |it| it.leader().is_some());
+}
+
+#[test]
 fn a_small_disk_that_has_hung_is_not_filled_by_what_it_has_missed() {
     let mut world = World::idle(Conditions::of(3), 0);
     world.machines.iter_mut().for_each(|it| it.disk.capacity_bytes = 256 << 10);
