@@ -23,6 +23,11 @@ const BATCH_INTERVAL_MAX: Duration = Duration::from_millis(16);
 const APPENDS_PENDING_MAX: usize = 128;
 const APPENDED_BYTES_PENDING_MAX: usize = 2 << 20;
 
+/// Once outcomes take longer than this, appends are further apart, by up to so many intervals. Each stream's tokens
+/// then merge, and an append of several costs the table no more than one. So an overloaded table catches up.
+const MERGE_AFTER: Duration = Duration::from_millis(40);
+const MERGED_INTERVALS_MAX: u32 = 8;
+
 /// The interval while a cancel waits, which may take three commits.
 const CANCEL_INTERVAL_MAX: Duration = Duration::from_millis(2);
 
@@ -82,6 +87,8 @@ pub(super) struct Session<T> {
     sent_at: Duration,
     /// The least time from one batch to the next.
     interval: Duration,
+    /// It takes no appends after the start of this, until its end.
+    merging: Range<Duration>,
     is_hurried: bool,
     /// When it last had an outcome.
     pub(super) answered_at: Duration,
@@ -108,6 +115,7 @@ impl<T> Session<T> {
             route: None,
             sent_at: Duration::ZERO,
             interval: Duration::ZERO,
+            merging: now..now,
             is_hurried: false,
             answered_at: now,
             waits_since: Duration::ZERO,
@@ -133,6 +141,8 @@ impl<T> Session<T> {
         match &command {
             Command::Cancel { .. } => self.is_hurried = true,
             Command::Append(appends) => {
+                let late_by = now.saturating_sub(self.waiting_since().unwrap_or(now) + MERGE_AFTER);
+                self.merging = now..now + (late_by / 2).min(MERGED_INTERVALS_MAX * self.interval);
                 self.appends += 1;
                 self.appended_bytes += appends.0.len();
             }
@@ -217,15 +227,16 @@ impl<T> Session<T> {
 
     /// Whether appends that were submitted now would leave now.
     pub(super) fn takes_appends(&self, now: Duration) -> bool {
-        let appends_at = self.appends_at();
-        appends_at.is_some() && appends_at.into_iter().chain(self.send_at()).any(|at| at <= now)
+        let Some(appends_at) = self.appends_at() else { return false };
+        let is_merging = self.merging.start < now && now < self.merging.end;
+        appends_at <= now || (!is_merging && self.send_at().is_some_and(|at| at <= now))
     }
 
     fn appends_at(&self) -> Option<Duration> {
         let has_room = self.appends < APPENDS_PENDING_MAX
             && self.appended_bytes < APPENDED_BYTES_PENDING_MAX
             && self.pending.len() < WINDOW;
-        self.route.filter(|_| has_room).map(|_| self.sent_at + self.interval)
+        self.route.filter(|_| has_room).map(|_| self.merging.end.max(self.sent_at + self.interval))
     }
 
     /// Returns the next batch to send, if one is due. `time` is the latest that the table's may be, and

@@ -38,6 +38,23 @@ fn at_ten_times_what_it_can_commit_most_of_its_commits_are_still_in_time() {
 }
 
 #[test]
+fn tokens_merge_while_it_is_asked_for_more_appends_than_it_can_commit() {
+    let mut fleet = Fleet::new(3);
+    let runs = [0, 1].map(|gateway| {
+        let mut serve = |it| fleet.serve(gateway, id(&format!("{gateway} {it}"))).unwrap();
+        (0..800).map(&mut serve).last().unwrap()
+    });
+    // Each gateway would send a command in 16 ms.
+    fleet.command_time = ms(20);
+    for token in 0..500 {
+        (0..2).for_each(|gateway| fleet.append(gateway, runs[gateway], token));
+        fleet.pass(ms(10));
+    }
+    let committed = fleet.table().tokens(id("0 799").key).len();
+    assert!(committed > 450, "{committed} of 501");
+}
+
+#[test]
 fn commands_that_are_sent_again_and_again_enter_the_log_once() {
     for state in [State::Linked, State::Deaf] {
         let mut fleet = Fleet::new(3);
