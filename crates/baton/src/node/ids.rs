@@ -193,6 +193,8 @@ fn replica(args: IdsArgs) -> Result<()> {
         };
         let secret = node.secret.clone();
         let (driver, failure) = shell::start(options, &secret).with_context(about_disk)?;
+        // Not sooner, since a virtual machine takes far longer to supply a huge page than its small ones.
+        baton_transport::grow_heap_by_huge_pages();
         node.announce();
         let (listed, stopped) =
             node.serve(&driver, |it| shell::serve(it, secret, driver.clone()))?;
