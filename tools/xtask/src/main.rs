@@ -36,6 +36,7 @@ usage: cargo xtask TASK
   install           put the Python packages that tests use in target/venv
 
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
+                    with `--hybrid` first, a tiny Qwen3.5 with random weights
   lint-python       `ruff check` on all Python, and `mypy` on the connector, with vLLM's types
   test-vllm         test the connector and the gateway on real vLLM processes; arguments go to pytest
                     with only `--claims DIR`, share the files with other such runs, and build nothing

@@ -4,10 +4,10 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::{env, iter, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::{cache, run_command};
 
@@ -20,9 +20,14 @@ struct Wheel {
     options: &'static str,
 }
 
+impl Wheel {
+    fn folder(&self) -> Result<PathBuf> {
+        Ok(path::absolute("target/vllm")?.join(self.name))
+    }
+}
+
 /// What users get. Its link takes minutes, so most tests run on `QUICK`.
-const RELEASED: Wheel =
-    Wheel { name: "wheel", options: "--release --target-dir ../target/vllm/wheel-build" };
+const RELEASED: Wheel = Wheel { name: "wheel", options: "--target-dir ../target/vllm/wheel-build" };
 const QUICK: Wheel = Wheel {
     name: "quick-wheel",
     options: "--profile quick --target-dir ../target/vllm/quick-build",
@@ -52,22 +57,27 @@ fn test_as_built(home: &Path, arguments: &[&str]) -> Result<()> {
 
 /// Installs and builds what `test` needs, and returns vLLM's home.
 pub fn build_tests() -> Result<PathBuf> {
-    let home = install()?;
+    build_beside(&[QUICK, SABOTAGED], || {
+        let home = install()?;
+        install_later_versions(&home).map(|()| home)
+    })
+}
+
+/// Builds wheels during an install, since on a fresh machine each takes minutes. Returns vLLM's home.
+fn build_beside(wheels: &[Wheel], install: fn() -> Result<PathBuf>) -> Result<PathBuf> {
     thread::scope(|scope| {
-        let versions = scope.spawn(|| install_later_versions(&home));
-        build_wheel(&home, &QUICK)?;
-        build_wheel(&home, &SABOTAGED)?;
-        versions.join().expect("an install does not panic")
-    })?;
-    Ok(home)
+        let home = scope.spawn(install);
+        wheels.iter().try_for_each(build_wheel)?;
+        home.join().expect("an install does not panic")
+    })
 }
 
 /// Tests the wheel that users get, on a vLLM as they get it.
 pub fn test_released_wheel() -> Result<()> {
     let home = build_released_wheel()?;
     // The test that it has no switch for sabotage compares it with a wheel that has one.
-    if !Path::new("target/vllm").join(SABOTAGED.name).exists() {
-        build_wheel(&home, &SABOTAGED)?;
+    if !SABOTAGED.folder()?.exists() {
+        build_wheel(&SABOTAGED)?;
     }
     let no_switch = "tests/test_sabotage.py::test_the_wheel_that_users_get_has_no_such_switch";
     let tests = ["tests/test_one_vllm.py", "tests/test_like_gpu.py", no_switch];
@@ -76,9 +86,7 @@ pub fn test_released_wheel() -> Result<()> {
 
 /// Returns vLLM's home.
 pub fn build_released_wheel() -> Result<PathBuf> {
-    let home = install()?;
-    build_wheel(&home, &RELEASED)?;
-    Ok(home)
+    build_beside(&[RELEASED], install)
 }
 
 fn pytest(home: &Path, wheel: &Wheel) -> Result<Command> {
@@ -89,14 +97,32 @@ fn pytest(home: &Path, wheel: &Wheel) -> Result<Command> {
     Ok(python)
 }
 
-/// Becomes `baton up`, on the small model.
+/// Becomes `baton up`, on the small model, or after `--hybrid` on a tiny Qwen3.5 with random weights.
 pub fn up(arguments: &[&str]) -> Result<()> {
-    let home = build_released_wheel()?;
-    let mut baton = in_install(&home, &path::absolute("target/vllm/wheel/bin/baton")?)?;
-    baton.args("up --engine vllm --served-model-name smollm2 --model".split(' '));
-    baton.arg(home.join("model")).args(arguments).env("VLLM_NO_USAGE_STATS", "1");
-    baton.args((!arguments.contains(&"--")).then_some("--"));
-    Err(baton.args(["--enable-auto-tool-choice", "--tool-call-parser", "hermes"]).exec().into())
+    let home = build_beside(&[QUICK], install)?;
+    let (name, model, dtype, arguments) = match arguments {
+        ["--hybrid", rest @ ..] => ("hybrid", tiny_model(&home, "gated-delta")?, "bfloat16", rest),
+        _ => ("smollm2", home.join("model"), "float32", arguments),
+    };
+    let (own, vllms) =
+        arguments.split_at(arguments.iter().position(|&it| it == "--").unwrap_or(arguments.len()));
+    let mut baton = in_install(&home, &QUICK.folder()?.join("bin/baton"))?;
+    baton.env("PYTHONPATH", packages(&QUICK)?).env("VLLM_NO_USAGE_STATS", "1");
+    baton.args(["up", "--engine", "vllm", "--served-model-name", name, "--model"]).arg(model);
+    baton.args(own).args(["--", "--dtype", dtype]);
+    baton.args(["--enable-auto-tool-choice", "--tool-call-parser", "hermes"]);
+    // A model this weak would pad its JSON with whitespace, perhaps for ever.
+    let compact = r#"{"backend": "xgrammar", "disable_any_whitespace": true}"#;
+    baton.args(["--structured-outputs-config", compact]);
+    Err(baton.args(vllms.iter().skip(1)).exec().into())
+}
+
+/// Writes a model of that shape, unless that has been done, and returns its folder.
+fn tiny_model(home: &Path, shape: &str) -> Result<PathBuf> {
+    let mut python = python(home)?;
+    let output = python.args(["tests/tiny_models.py", shape]).stderr(Stdio::inherit()).output()?;
+    ensure!(output.status.success(), "the tiny model could not be written");
+    Ok(String::from_utf8(output.stdout)?.trim().into())
 }
 
 /// One of the programs in `python/tests`.
@@ -138,9 +164,7 @@ pub fn install() -> Result<PathBuf> {
     let (wanted, installed) = (fs::read(REQUIREMENTS)?, home.join("requirements.txt"));
     eprintln!("Installing vLLM in {}: 7 GB, once.", home.display());
     fs::write(&installed, "")?;
-    let venv = home.join("venv");
-    run_command(Command::new("python3").args(["-m", "venv", "--clear"]).arg(venv))
-        .context("vLLM needs Python 3.11 with `venv`")?;
+    make_venv(&home)?;
     run_command(pip_install(&home)?.args(["--requirement", "tests/requirements.txt"]))?;
     run_command(python(&home)?.args(["tests/prepare.py"]))?;
     fs::write(installed, wanted)?;
@@ -161,19 +185,34 @@ fn home() -> Result<PathBuf> {
 
 /// Builds and installs a wheel, which a test puts on the path of the vLLMs that it starts. The
 /// shared install never has one.
-fn build_wheel(home: &Path, wheel: &Wheel) -> Result<()> {
+fn build_wheel(wheel: &Wheel) -> Result<()> {
     fs::create_dir_all("target/vllm")?;
-    let folder = path::absolute("target/vllm")?.join(wheel.name);
+    let folder = wheel.folder()?;
     let lock = File::create(folder.with_extension("lock"))?;
     lock.lock()?;
     if folder.exists() {
         fs::remove_dir_all(&folder)?;
     }
-    let dist = folder.join("dist");
-    let build = format!("-m maturin build --locked {} --out", wheel.options);
-    run_command(python(home)?.args(build.split(' ')).arg(&dist))?;
+    // The README's command, with a pinned maturin in an environment that need not wait for vLLM's.
+    let (builder, dist) = (folder.with_extension("builder"), folder.join("dist"));
+    if !builder.join("venv/bin/pip").exists() {
+        make_venv(&builder)?;
+    }
+    run_command(pip_install(&builder)?.args([
+        "maturin",
+        "--constraint",
+        "tests/requirements.txt",
+    ]))?;
+    let mut build = python(&builder)?;
+    build.args("-m pip wheel . --verbose --no-build-isolation --wheel-dir".split(' ')).arg(&dist);
+    run_command(build.env("MATURIN_PEP517_ARGS", wheel.options))?;
     let wheel = fs::read_dir(dist)?.next().context("no wheel was built")??;
-    run_command(pip_install(home)?.arg("--target").arg(folder).arg(wheel.path()))
+    run_command(pip_install(&builder)?.arg("--target").arg(folder).arg(wheel.path()))
+}
+
+fn make_venv(home: &Path) -> Result<()> {
+    run_command(Command::new("python3").args(["-m", "venv", "--clear"]).arg(home.join("venv")))
+        .context("vLLM needs Python 3.11 with `venv`")
 }
 
 fn pip_install(home: &Path) -> Result<Command> {
@@ -204,7 +243,7 @@ fn in_install(home: &Path, program: &Path) -> Result<Command> {
 
 /// The value of `PYTHONPATH`.
 fn packages(wheel: &Wheel) -> Result<OsString> {
-    let mut packages = vec![path::absolute("target/vllm")?.join(wheel.name)];
+    let mut packages = vec![wheel.folder()?];
     if let Some(version) = env::var_os("BATON_VLLM_VERSION") {
         packages.push(path::absolute("target/vllm/versions")?.join(version));
     }
