@@ -30,8 +30,9 @@ pub struct Node {
     pub nic_address: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
 pub enum Role {
     Gateway,
     Prefill,
@@ -72,12 +73,7 @@ pub struct NicFault {
 
 impl Role {
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Gateway => "gateway",
-            Self::Prefill => "prefill",
-            Self::Decode => "decode",
-            Self::Ids => "ids",
-        }
+        self.into()
     }
 
     pub fn is_worker(self) -> bool {

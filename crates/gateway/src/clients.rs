@@ -31,35 +31,23 @@ struct Client {
     is_withdrawn: bool,
 }
 
+impl Client {
+    fn new(key: RequestKey, deadline: Option<Duration>, is_early: bool) -> Self {
+        let has_finished = is_early;
+        Self { key, deadline, has_finished, is_early, follows_a_reader: false, is_withdrawn: false }
+    }
+}
+
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
         let other = self.with(key).next().filter(|&it| !self.is_early(it));
-        self.insert(
-            id,
-            Client {
-                key,
-                deadline,
-                has_finished: false,
-                is_withdrawn: false,
-                is_early: false,
-                follows_a_reader: other.is_some_and(|it| self.connected[&it].follows_a_reader),
-            },
-        );
+        let follows_a_reader = other.is_some_and(|it| self.connected[&it].follows_a_reader);
+        self.insert(id, Client { follows_a_reader, ..Client::new(key, deadline, false) });
     }
 
     /// It reads from no request, so it counts as finished.
     pub(crate) fn add_early(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        self.insert(
-            id,
-            Client {
-                key,
-                deadline,
-                has_finished: true,
-                is_withdrawn: false,
-                is_early: true,
-                follows_a_reader: false,
-            },
-        );
+        self.insert(id, Client::new(key, deadline, true));
     }
 
     fn insert(&mut self, id: ClientId, client: Client) {

@@ -4,11 +4,13 @@ use std::borrow::Cow;
 
 use baton_protocol::{Class, LocalTime};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Code {
     InvalidRequest,
     InvalidApiKey,
     ModelNotFound,
+    #[strum(serialize = "not_found")]
     NoSuchRoute,
     Conflict,
     Expired,
@@ -44,42 +46,20 @@ pub enum Retry {
 }
 
 impl Code {
-    pub const fn as_str(self) -> &'static str {
-        match self {
-            Self::InvalidRequest => "invalid_request",
-            Self::InvalidApiKey => "invalid_api_key",
-            Self::ModelNotFound => "model_not_found",
-            Self::NoSuchRoute => "not_found",
-            Self::Conflict => "conflict",
-            Self::Expired => "expired",
-            Self::TooLarge => "too_large",
-            Self::Busy => "busy",
-            Self::Cancelled => "cancelled",
-            Self::Integrity => "integrity",
-            Self::InvalidAnswer => "invalid_answer",
-            Self::Unavailable => "unavailable",
-            Self::Timeout => "timeout",
-        }
+    pub fn as_str(self) -> &'static str {
+        self.into()
     }
 
     pub const fn because(self, message: &'static str) -> Error {
-        Error {
-            code: self,
-            message: Cow::Borrowed(message),
-            param: None,
-            retry_after_s: None,
-            retry: None,
-        }
+        self.with(Cow::Borrowed(message))
     }
 
     pub fn saying(self, message: String) -> Error {
-        Error {
-            code: self,
-            message: Cow::Owned(message),
-            param: None,
-            retry_after_s: None,
-            retry: None,
-        }
+        self.with(Cow::Owned(message))
+    }
+
+    const fn with(self, message: Cow<'static, str>) -> Error {
+        Error { code: self, message, param: None, retry_after_s: None, retry: None }
     }
 }
 
@@ -150,28 +130,17 @@ impl Error {
     }
 
     pub fn invalid(param: Option<&'static str>, message: impl Into<Cow<'static, str>>) -> Self {
-        Self {
-            code: Code::InvalidRequest,
-            message: message.into(),
-            param,
-            retry_after_s: None,
-            retry: None,
-        }
+        Self { param, ..Code::InvalidRequest.with(message.into()) }
     }
 
     /// Its name in the metrics. A tenant that is at its limit does not mean that the fleet is busy.
     pub(crate) fn outcome(&self) -> &'static str {
-        if self.retry_after_s.is_some() {
-            "over_limit"
-        } else if let Some(retry) = self.retry {
-            match retry {
-                Retry::RenderedAt(_) => "rendered_again",
-                Retry::Unlogged { .. } => "sent_again_unlogged",
-            }
-        } else if *self == Self::BATCH_BUSY {
-            "batch_busy"
-        } else {
-            self.code.as_str()
+        match self.retry {
+            _ if self.retry_after_s.is_some() => "over_limit",
+            Some(Retry::RenderedAt(_)) => "rendered_again",
+            Some(Retry::Unlogged { .. }) => "sent_again_unlogged",
+            None if *self == Self::BATCH_BUSY => "batch_busy",
+            None => self.code.as_str(),
         }
     }
 }

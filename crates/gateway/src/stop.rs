@@ -3,7 +3,6 @@
 //! The gateway ends the log with the token that completes a match, so every retry gets the same tokens.
 //! Whoever renders them runs a matcher of its own, to hold back and cut the text.
 
-use std::fmt;
 use std::sync::Arc;
 
 use baton_protocol::{TokenId, Vocabulary};
@@ -12,7 +11,8 @@ use memchr::memmem;
 /// More than this are searched as one text. A token at a time, the longest log would take 100 ms.
 const STEPPED_TOKENS_MAX: usize = 256;
 
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("StopMatcher {{ .. }}")]
 pub struct StopMatcher {
     vocabulary: Arc<dyn Vocabulary>,
     patterns: Arc<[Pattern]>,
@@ -176,12 +176,6 @@ impl Pattern {
             matched = self.borders[last];
         }
         matched + 1
-    }
-}
-
-impl fmt::Debug for StopMatcher {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("StopMatcher").finish_non_exhaustive()
     }
 }
 

@@ -1,11 +1,11 @@
 //! How long a sequence may be.
 
-use std::{fmt, str::FromStr};
+use std::str::FromStr;
 
 use baton_protocol::CONTEXT_TOKENS_MAX;
 
 /// The most tokens that a prompt and its answer may have together: `--max-model-len`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
 pub struct ContextLength(usize);
 
 #[derive(Debug, thiserror::Error)]
@@ -33,11 +33,5 @@ impl FromStr for ContextLength {
 
     fn from_str(text: &str) -> Result<Self, BadContextLength> {
         Self::new(text.parse().map_err(|_| BadContextLength)?)
-    }
-}
-
-impl fmt::Display for ContextLength {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
     }
 }

@@ -1,6 +1,6 @@
 //! How states are laid out in a page.
 
-use std::{fmt, str::FromStr};
+use std::str::FromStr;
 
 use crate::mix;
 
@@ -30,7 +30,7 @@ pub fn write_slot(slot: &mut [u8], state: u64) {
 
 /// A page is sixteen equal slots. Each starts with a token's state, and filler derived from that
 /// state takes up the rest, so that pages can be made as heavy as a real model's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
 pub struct PageLayout {
     page_bytes: usize,
 }
@@ -80,11 +80,5 @@ impl FromStr for PageLayout {
 
     fn from_str(text: &str) -> Result<Self, BadPageBytes> {
         Self::new(text.parse().map_err(|_| BadPageBytes)?)
-    }
-}
-
-impl fmt::Display for PageLayout {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.page_bytes.fmt(formatter)
     }
 }

@@ -1,7 +1,5 @@
 //! What a parser gives out.
 
-use std::fmt;
-
 /// A part of an answer. No text is empty.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Piece {
@@ -33,7 +31,8 @@ pub enum End<'a> {
 }
 
 /// Why a call cannot be read, or why an answer breaks its schema.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{0}")]
 pub struct Error(String);
 
 /// The caller's list of pieces. Text joins the last one, if that is of its kind.
@@ -51,14 +50,6 @@ impl Error {
         Self::new("a call is not in its model's format")
     }
 }
-
-impl fmt::Display for Error {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for Error {}
 
 impl Pieces<'_> {
     pub(crate) fn push(&mut self, piece: Piece) {

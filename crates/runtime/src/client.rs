@@ -1,9 +1,9 @@
 //! Plain HTTP to a nearby server, with a connection for each request. Dropping a request or its
 //! response closes that, which is how an engine is told to stop.
 
+use std::io;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::{fmt, io};
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
@@ -15,7 +15,8 @@ use hyper_util::rt::TokioIo;
 
 const BODY_BYTES_MAX: usize = 32 << 20;
 
-#[derive(Clone)]
+#[derive(Clone, derive_more::Display)]
+#[display("http://{address}")]
 pub struct Server {
     address: Arc<str>,
     key: Option<Arc<str>>,
@@ -72,11 +73,5 @@ impl FromStr for Server {
         let uri = url.parse().ok().filter(is_plain).ok_or("must be like http://HOST:PORT")?;
         let (host, port) = (uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80));
         Ok(Self::at(format!("{host}:{port}")))
-    }
-}
-
-impl fmt::Display for Server {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "http://{}", self.address)
     }
 }

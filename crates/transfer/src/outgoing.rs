@@ -23,6 +23,7 @@ const TRANSFERS_MAX: usize = 4096;
 /// So many transfers' owners are remembered after they were sent. An earlier loss is left to a timeout.
 const SENT_REMEMBERED: usize = 256;
 
+#[derive(Default)]
 pub struct Outgoing {
     departures: BTreeMap<TransferId, Departure>,
     sent: VecDeque<(TransferId, Owner, Arc<str>)>,
@@ -46,13 +47,7 @@ struct Departure {
 
 impl Outgoing {
     pub fn new(sabotage: Sabotage) -> Self {
-        Self {
-            departures: BTreeMap::new(),
-            sent: VecDeque::new(),
-            opened: 0,
-            link: Link::default(),
-            sabotage,
-        }
+        Self { sabotage, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use std::{fmt, str::FromStr};
 
 use baton_pool::{Key, Page};
 use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
 
 use crate::verbs::{Epoch, Sender};
 use crate::wire::Write;
@@ -122,7 +122,10 @@ impl Fence for Drain {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Display, EnumString,
+)]
+#[strum(serialize_all = "lowercase", parse_err_ty = String, parse_err_fn = no_such_fence)]
 pub enum FenceKind {
     #[default]
     Revoke,
@@ -138,23 +141,6 @@ impl FenceKind {
     }
 }
 
-impl FromStr for FenceKind {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "revoke" => Ok(Self::Revoke),
-            "drain" => Ok(Self::Drain),
-            _ => Err("must be `revoke` or `drain`"),
-        }
-    }
-}
-
-impl fmt::Display for FenceKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Revoke => "revoke",
-            Self::Drain => "drain",
-        })
-    }
+fn no_such_fence(_: &str) -> String {
+    "must be `revoke` or `drain`".into()
 }

@@ -2,10 +2,11 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Deref;
 
 use memmap2::Mmap;
 
+#[derive(derive_more::Deref)]
+#[deref(forward)]
 pub struct MappedFile(Mmap);
 
 impl MappedFile {
@@ -14,13 +15,5 @@ impl MappedFile {
     pub fn new(file: &File) -> io::Result<Self> {
         // SAFETY: The map is read-only, and the caller keeps writers out.
         unsafe { Mmap::map(file) }.map(Self)
-    }
-}
-
-impl Deref for MappedFile {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.0
     }
 }

@@ -69,8 +69,7 @@ impl NicShell {
     pub(crate) fn note_reached(&mut self, by: ReachedBy) {
         if self.reached_by < Some(by) {
             self.reached_by = Some(by);
-            self.queues.post(&Completion::Event(machine_time(), Event::Reached { by }));
-            self.queues.notify();
+            self.queues.tell(&Completion::Event(machine_time(), Event::Reached { by }));
         }
     }
 

@@ -81,10 +81,7 @@ impl NicLink {
                 }
                 self.unposted.push(ticket.key);
             }
-            _ => {
-                self.queues.post(&command);
-                self.queues.notify();
-            }
+            _ => self.queues.tell(&command),
         }
         None
     }

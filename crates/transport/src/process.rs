@@ -72,10 +72,7 @@ pub async fn run() -> io::Result<()> {
     tokio::spawn(net::serve(listener, secret, purpose, move |connection| async move {
         serve_sender(connection, terms, incarnation, inbound, table).await
     }));
-    driver.with(|shell, _| {
-        shell.queues.post(&Completion::Started);
-        shell.queues.notify();
-    });
+    driver.with(|shell, _| shell.queues.tell(&Completion::Started));
     loop {
         tokio::select! {
             _ = &mut hung_up => return Ok(()),
@@ -154,8 +151,7 @@ async fn serve_sender(
         shell.connections.remove(&number);
         shell.lanes.hung_up(now, number);
         if error.kind() == io::ErrorKind::InvalidData {
-            shell.queues.post(&Completion::BadFrame);
-            shell.queues.notify();
+            shell.queues.tell(&Completion::BadFrame);
         }
     });
     error

@@ -78,6 +78,12 @@ impl QueuePair {
         self.flush();
     }
 
+    /// Posts it, and makes sure that the peer will look.
+    pub(crate) fn tell(&mut self, message: &impl Frame) {
+        self.post(message);
+        self.notify();
+    }
+
     pub(crate) fn is_flushed(&self) -> bool {
         self.unsent.is_empty()
     }

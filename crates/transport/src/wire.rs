@@ -4,12 +4,13 @@
 //! records as a link's messages or, with [`Encryption::Off`], bare. The NIC answers with
 //! [`Acknowledgement`]s. Over [RDMA](crate::rdma), the connection carries no page after the terms.
 
-use std::{fmt, io, str::FromStr};
+use std::io;
 
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_runtime::{Cipher, Connection, Purpose, Secret, Session, Tag, net};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -149,8 +150,9 @@ pub enum Encryption {
 }
 
 /// What carries pages.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Display, EnumString)]
 #[cbor(index_only)]
+#[strum(serialize_all = "lowercase", parse_err_ty = String, parse_err_fn = no_such_transport)]
 pub enum Transport {
     #[default]
     #[n(0)]
@@ -228,25 +230,8 @@ impl Terms {
     }
 }
 
-impl FromStr for Transport {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "tcp" => Ok(Self::Tcp),
-            "rdma" => Ok(Self::Rdma),
-            _ => Err("must be `tcp` or `rdma`"),
-        }
-    }
-}
-
-impl fmt::Display for Transport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Tcp => "tcp",
-            Self::Rdma => "rdma",
-        })
-    }
+fn no_such_transport(_: &str) -> String {
+    "must be `tcp` or `rdma`".into()
 }
 
 fn invalid(reason: String) -> io::Error {

@@ -6,7 +6,7 @@ mod print;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Reverse, fmt, thread};
+use std::{cmp::Reverse, thread};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -107,8 +107,9 @@ pub struct GatewayIds {
     pub confirms_no_cancel: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
 pub enum Health {
     #[serde(alias = "healthy")]
     Ready,
@@ -326,12 +327,6 @@ fn grouped<'a, Texts: IntoIterator<Item = &'a str>>(
         0 => (text, names[0].clone()),
         more => (text, format!("{} and {more} more", names[0])),
     })
-}
-
-impl fmt::Display for Health {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.pad(&format!("{self:?}").to_lowercase())
-    }
 }
 
 /// What a node says of itself stands, unless half or more of the gateways say otherwise.

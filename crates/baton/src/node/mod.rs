@@ -20,8 +20,6 @@ mod worker;
 
 use std::time::Duration;
 
-use baton_protocol::Role;
-
 pub use address::Advertised;
 pub use announce::{Addresses, Announcement};
 pub use args::{GatewayArgs, MaxModelLen, Model, Ttft, WorkerArgs, model_name, slowdown, zone};
@@ -38,13 +36,3 @@ pub use worker::worker;
 
 /// Time for a drained node's last bytes to leave, and to have their effect.
 const LINGER: Duration = Duration::from_millis(250);
-
-/// The subcommand that runs a node of this role.
-pub fn subcommand(role: Role) -> &'static str {
-    match role {
-        Role::Gateway => "gateway",
-        Role::Prefill => "prefill",
-        Role::Decode => "decode",
-        Role::Ids => "ids",
-    }
-}

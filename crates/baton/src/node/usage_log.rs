@@ -1,10 +1,10 @@
 //! How a gateway's process opens its usage log, and finishes it.
 
 use std::future::pending;
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::time::Duration;
-use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow};
 use baton_gateway::Code;
@@ -18,18 +18,12 @@ use tokio::time::{sleep, timeout};
 use super::GatewayArgs;
 
 /// An error that a process's exit status tells from any other.
-#[derive(Debug)]
+#[derive(Debug, derive_more::Display)]
 pub struct LinesLost(pub String);
 
 impl LinesLost {
     /// `EX_IOERR`.
     pub const STATUS: u8 = 74;
-}
-
-impl fmt::Display for LinesLost {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
-    }
 }
 
 /// The numbers of this process's standard streams that are that file. They are made to append, or

@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_protocol::Role;
 use baton_runtime::Metrics;
 use serde_json::{Value, json};
+use strum::VariantArray;
 
 use super::Gateway;
 use crate::models::{Model, ModelId};
@@ -30,7 +31,7 @@ impl Gateway {
     #[rustfmt::skip]
     fn model_metrics(&self, now: Duration, id: ModelId, metrics: &mut Metrics) {
         let Model { router, admission, counters, .. } = &self.models[id];
-        let unhealthy = Unhealthy::ALL.map(|reason| (reason.as_str(), router.count_with(now, reason)));
+        let unhealthy = Unhealthy::VARIANTS.iter().map(|&it| (it.into_str(), router.count_with(now, it)));
         metrics.vllm().gauge("num_requests_waiting", "New requests that are waiting for room", admission.waiting());
         metrics.vllm().gauge("num_requests_running", "The other open requests", self.requests.count_of(id).saturating_sub(admission.waiting()));
         metrics.vllm().gauge("kv_cache_usage_perc", "The share of its decoding workers' pools that is in use or set aside, from 0 to 1", router.pool_usage());

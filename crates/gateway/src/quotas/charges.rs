@@ -13,12 +13,12 @@ use crate::ClientId;
 
 #[derive(Default)]
 pub(super) struct Charges {
-    clients: BTreeMap<ClientId, RequestKey>,
+    clients: BTreeMap<ClientId, (Tenant, RequestKey)>,
     by_answer: BTreeMap<RequestKey, Charge>,
 }
 
+#[derive(Default)]
 struct Charge {
-    tenant: Tenant,
     answer: Option<StreamId>,
     clients: usize,
     /// The furthest place that a client who has gone was sent, or that had been counted before these came.
@@ -41,17 +41,8 @@ pub(super) struct Refund {
 
 impl Charges {
     pub(super) fn add_client(&mut self, client: ClientId, tenant: Tenant, key: RequestKey) {
-        let new = Charge {
-            tenant,
-            answer: None,
-            clients: 0,
-            sent: 0,
-            counted: 0,
-            prompt_tokens: 0,
-            seconds: VecDeque::new(),
-        };
-        self.clients.insert(client, key);
-        self.by_answer.entry(key).or_insert(new).clients += 1;
+        self.clients.insert(client, (tenant, key));
+        self.by_answer.entry(key).or_default().clients += 1;
     }
 
     /// Notes that so many `tokens` of that delivery have counted.
@@ -76,13 +67,13 @@ impl Charges {
 
     /// The client has gone, and was sent its answer up to that place. `None` unless it was the last.
     pub(super) fn remove_client(&mut self, client: ClientId, sent: u32) -> Option<Refund> {
-        let key = self.clients.remove(&client)?;
+        let (tenant, key) = self.clients.remove(&client)?;
         let charge = self.by_answer.get_mut(&key).expect("it lasts as long as its clients");
         (charge.clients, charge.sent) = (charge.clients - 1, charge.sent.max(sent));
         if charge.clients > 0 {
             return None;
         }
-        let Charge { tenant, answer, sent, counted, prompt_tokens, seconds, .. } =
+        let Charge { answer, sent, counted, prompt_tokens, seconds, .. } =
             self.by_answer.remove(&key)?;
         if sent >= counted {
             return Some(Refund { tenant, key, answer, counted, seconds: Vec::new() });
@@ -114,13 +105,7 @@ mod tests {
         };
         (0..sent.len() as u64).for_each(|it| charges.add_client(ClientId(it), tenant, key));
         (0..3).for_each(|it| {
-            let delivery = Delivery {
-                answer: None,
-                counted: place + 10 * it,
-                ready: 10,
-                starts_reader: false,
-                is_last: false,
-            };
+            let delivery = Delivery { counted: place + 10 * it, ready: 10, ..Delivery::default() };
             charges.add(Duration::from_secs(it.into()), &claim, delivery, 10)
         });
         let mut clients = (0..).map(ClientId).zip(sent);

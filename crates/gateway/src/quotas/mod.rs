@@ -68,7 +68,7 @@ impl Claim {
 }
 
 /// The tokens that a request would like to send.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Delivery {
     /// Its name, once it has a token.
     pub(crate) answer: Option<StreamId>,
@@ -330,10 +330,8 @@ impl Quotas {
         let (gateway, number) = (self.lease, self.calls_made);
         for replica in replicas {
             let forecast = Box::new(self.accounts[&tenant].forecast_for(now, replica));
-            self.calls.push((
-                replica,
-                Call::Forecast { gateway, tenant, number, forecast, made_at: None },
-            ));
+            let call = Call::Forecast { gateway, tenant, number, forecast, made_at: None };
+            self.calls.push((replica, call));
         }
         self.calls_made += 1;
     }

@@ -109,11 +109,7 @@ impl Outcome {
             Update::Failed(ref error @ Error { code, param, .. }) => {
                 Some(Self::Failed { code, param, reason: error.reason() })
             }
-            Update::Paused
-            | Update::Skipped(_)
-            | Update::Start(_)
-            | Update::Tokens(_)
-            | Update::Logprobs(_) => None,
+            _ => None,
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use std::cmp::Ordering;
 use std::collections::HashSet;
-use std::fmt;
 
 use serde_json::{Map, Number, Value};
 
@@ -18,9 +17,13 @@ const UNHELD_KEYWORDS: [&str; 7] = [
 ];
 
 /// Its text ends the sentence "the value ...".
+#[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
+    #[error("breaks `{keyword}` at `${path:.200}`")]
     Broken { keyword: String, path: String },
+    #[error("has a `pattern` or a `$ref` that cannot be checked, and no grammar held it")]
     NeedsGrammar,
+    #[error("is too costly to check against its schema")]
     TooCostly,
 }
 
@@ -46,20 +49,6 @@ pub(crate) fn check_call(
     let value =
         serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
     check(schema, &value, had_grammar, budget).map_err(|it| it.to_string())
-}
-
-impl fmt::Display for Failure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Broken { keyword, path } => {
-                write!(formatter, "breaks `{keyword}` at `${path:.200}`")
-            }
-            Self::NeedsGrammar => formatter.write_str(
-                "has a `pattern` or a `$ref` that cannot be checked, and no grammar held it",
-            ),
-            Self::TooCostly => formatter.write_str("is too costly to check against its schema"),
-        }
-    }
 }
 
 impl From<TooCostly> for Failure {

@@ -1,9 +1,9 @@
 //! What the ID table's messages are about: tables, shards, leases, IDs and streams.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use derive_more::Display;
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
@@ -11,8 +11,9 @@ use crate::ids::digest;
 use crate::{RequestKey, RequestName, Seat, Tenant, mix, text};
 
 /// The random number of one table, which `baton ids init` draws.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Display)]
 #[cbor(transparent)]
+#[display("{_0:016x}")]
 pub struct TableId(pub u64);
 
 /// A time by one table's clock, which every gateway follows. It dates the hints that pass between them.
@@ -33,8 +34,9 @@ impl TableTime {
 }
 
 /// The random number of one gateway process, which is the same in every shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Display)]
 #[cbor(transparent)]
+#[display("{_0:012x}")]
 pub struct LeaseId(u64);
 
 impl LeaseId {
@@ -48,20 +50,9 @@ impl LeaseId {
     }
 }
 
-impl fmt::Display for TableId {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
-    }
-}
-
-impl fmt::Display for LeaseId {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:012x}", self.0)
-    }
-}
-
 /// One of the equal parts into which the IDs are divided. Each is a whole table, with its own replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Display)]
+#[display("shard {index} of {count}")]
 pub struct Shard {
     #[n(0)]
     pub index: u16,
@@ -76,12 +67,6 @@ impl Shard {
     /// The one of so many that has that key. All choices of a request have the same.
     pub fn of(key: RequestKey, count: u16) -> Self {
         Self { index: (mix(key.family()) % u64::from(count)) as u16, count }
-    }
-}
-
-impl fmt::Display for Shard {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "shard {} of {}", self.index, self.count)
     }
 }
 

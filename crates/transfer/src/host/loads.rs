@@ -92,10 +92,6 @@ impl Load {
 }
 
 impl Loads {
-    pub(super) fn new(channel: Channel) -> Self {
-        Self { channel, loads: VecDeque::new() }
-    }
-
     /// Takes a page of the pool for each block that was found.
     pub(super) fn begin(
         &mut self,
@@ -127,11 +123,6 @@ impl Loads {
             since: now,
             told_at: now,
         });
-    }
-
-    /// How many pages no move has taken yet.
-    pub(super) fn backlog(&self) -> usize {
-        self.loads.iter().map(|load| load.waiting.len()).sum()
     }
 
     /// The owner of a load that has yet to bring that block.

@@ -25,10 +25,6 @@ pub(super) struct Saves {
 }
 
 impl Saves {
-    pub(super) fn new(channel: Channel) -> Self {
-        Self { channel, waiting: VecDeque::new() }
-    }
-
     /// Ends the move whose time has come, and starts the next.
     pub(super) fn advance(
         &mut self,

@@ -47,34 +47,28 @@ impl Probe {
             let mut report = |has_passed, text| report(Finding::new(has_passed, reach, text));
             let landed = races::trespass(&rig).await?;
             let expected = if reach == Reach::Pool { 2 } else { 0 };
-            report(
-                landed == expected,
-                format!(
-                    "{landed} of 2 writes to another ticket's page landed, and {expected} should"
-                ),
+            let text = format!(
+                "{landed} of 2 writes to another ticket's page landed, and {expected} should"
             );
+            report(landed == expected, text);
 
             let bystander = Bystander::open(&rig).await?;
             let late = count_strays(&rig, Cut::CloseTicket, trials).await?;
-            report(
-                late == 0,
-                format!("bytes landed after {late} of {trials} tickets were closed in mid-write"),
-            );
+            let text =
+                format!("bytes landed after {late} of {trials} tickets were closed in mid-write");
+            report(late == 0, text);
             let late = count_strays(&rig, Cut::CloseSender, trials).await?;
-            report(
-                late == 0,
-                format!("a page was read after {late} of {trials} senders had let it go"),
-            );
+            let text = format!("a page was read after {late} of {trials} senders had let it go");
+            report(late == 0, text);
             let is_whole = bystander.finish(&rig).await?;
             let outcome = if is_whole { "arrived whole" } else { "was harmed" };
             report(is_whole, format!("a ticket that was open all the while {outcome}"));
 
             let kills = trials.div_ceil(TRIALS_PER_KILL);
             let late = count_strays(&rig, Cut::KillNic, kills).await?;
-            report(
-                late == 0,
-                format!("bytes landed after {late} of {kills} NICs were killed in mid-write"),
-            );
+            let text =
+                format!("bytes landed after {late} of {kills} NICs were killed in mid-write");
+            report(late == 0, text);
         }
         Ok(())
     }

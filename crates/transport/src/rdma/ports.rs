@@ -4,6 +4,7 @@ use std::net::Ipv6Addr;
 use std::str::FromStr;
 use std::{fmt, io};
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 /// `mlx5_0`, or with a port, `mlx5_0:2`.
@@ -14,7 +15,8 @@ pub struct DeviceName {
 }
 
 /// A port that is up.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Display)]
+#[display("{device}:{number}")]
 pub(crate) struct Port {
     pub(crate) device: String,
     pub(crate) number: u8,
@@ -25,7 +27,8 @@ pub(crate) struct Port {
 }
 
 /// One of a port's addresses.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Display)]
+#[display("{index} ({})", address.to_canonical())]
 pub(crate) struct Gid {
     pub(crate) index: u8,
     pub(crate) kind: GidKind,
@@ -40,7 +43,8 @@ pub(crate) enum GidKind {
 }
 
 /// The port and the address that a worker took as it started. Each of its NICs is given them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Display)]
+#[display("{device}:{port}, GID {gid}")]
 pub(crate) struct Choice {
     pub(crate) device: String,
     pub(crate) port: u8,
@@ -132,24 +136,6 @@ impl fmt::Display for DeviceName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.name)?;
         self.port.map_or(Ok(()), |port| write!(formatter, ":{port}"))
-    }
-}
-
-impl fmt::Display for Port {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}", self.device, self.number)
-    }
-}
-
-impl fmt::Display for Choice {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}, GID {}", self.device, self.port, self.gid)
-    }
-}
-
-impl fmt::Display for Gid {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} ({})", self.index, self.address.to_canonical())
     }
 }
 

@@ -1,8 +1,7 @@
 //! What an operator chooses about RDMA.
 
-use std::{fmt, str::FromStr};
-
 use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
 
 use super::ports::{Choice, DeviceName};
 
@@ -22,7 +21,10 @@ pub struct Settings {
 }
 
 /// What a sender can write while its ticket is open.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Display, EnumString,
+)]
+#[strum(serialize_all = "lowercase", parse_err_ty = String, parse_err_fn = no_such_reach)]
 pub enum Reach {
     /// That ticket's pages, which are registered for its lane alone.
     #[default]
@@ -42,23 +44,6 @@ impl Settings {
     }
 }
 
-impl FromStr for Reach {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "ticket" => Ok(Self::Ticket),
-            "pool" => Ok(Self::Pool),
-            _ => Err("must be `ticket` or `pool`"),
-        }
-    }
-}
-
-impl fmt::Display for Reach {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Ticket => "ticket",
-            Self::Pool => "pool",
-        })
-    }
+fn no_such_reach(_: &str) -> String {
+    "must be `ticket` or `pool`".into()
 }
