@@ -15,7 +15,9 @@ use super::choices::{Object, finish, usage};
 use super::logprobs::List;
 use super::one_pass::Text;
 use super::options::{self, Count, parsed, refuse};
-use super::{Ask, CHOICES_MAX, Dialect, Envelope, Events, Framing, MessageWriter, Recap, escape};
+use super::{
+    Ask, CHOICES_MAX, Dialect, Envelope, Events, Framing, MessageWriter, Recap, Sink, escape,
+};
 use crate::Model;
 use crate::encode::PromptEncoder;
 
@@ -47,13 +49,9 @@ impl Dialect for Completions {
         "/v1/completions"
     }
 
-    fn parse(
-        &self,
-        model: &Model,
-        encoder: &PromptEncoder,
-        bytes: &[u8],
-    ) -> Result<(Ask, Prompt), Error> {
-        let (options, body) = options::read_plain::<Body>(model, "a completion request", bytes)?;
+    fn parse(&self, encoder: &PromptEncoder, bytes: &[u8]) -> Result<(Ask, Prompt), Error> {
+        let (options, body) =
+            options::read_plain::<Body>(encoder.model, "a completion request", bytes)?;
         refuse([
             ("best_of", body.best_of.is_some_and(|count| count != 1)),
             ("echo", body.echo == Some(true)),
@@ -66,20 +64,13 @@ impl Dialect for Completions {
                 "`prompt` must be a string, a list of the model's token ids, or a list of those.";
             let prompt = encode(encoder, options.salt(), json);
             let prompt = ("prompt", prompt.ok_or_else(|| Error::invalid(Some("prompt"), why))?);
-            options.clone().ask_with(model, encoder, prompt, max_tokens, DEFAULT_MAX_TOKENS)
+            options.clone().ask_with(encoder, prompt, max_tokens, DEFAULT_MAX_TOKENS)
         });
         let (first, prompt) = asks.next().expect("an empty list is one prompt")?;
         Ok((Ask { later: asks.collect::<Result<_, _>>()?, ..first }, prompt))
     }
 
-    fn text(
-        &self,
-        model: &Model,
-        envelope: &mut Envelope,
-        id: EventId,
-        text: &str,
-        bytes: &mut Vec<u8>,
-    ) {
+    fn text(&self, Sink { model, envelope, bytes }: Sink, id: EventId, text: &str) {
         envelope.id_line(id, bytes);
         begin_text(model, envelope, bytes);
         escape(text, bytes);
@@ -90,13 +81,7 @@ impl Dialect for Completions {
         }
     }
 
-    fn ending(
-        &self,
-        model: &Model,
-        envelope: &mut Envelope,
-        ending: &Ending,
-        bytes: &mut Vec<u8>,
-    ) -> Vec<Recap> {
+    fn ending(&self, Sink { model, envelope, bytes }: Sink, ending: &Ending) -> Vec<Recap> {
         begin_text(model, envelope, bytes);
         bytes.push(b'"');
         finish(model, ending, bytes);

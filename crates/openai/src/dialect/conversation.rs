@@ -48,8 +48,9 @@ struct Message<'a> {
     audio: Option<IgnoredAny>,
 }
 
-#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
 enum Role {
     System,
     Developer,
@@ -110,19 +111,8 @@ impl<'a> Conversation<'a> {
             } else {
                 content = long.next().expect("each long message has its text");
             }
-            baton_protocol::Message { role: role.as_str(), content }
+            baton_protocol::Message { role: role.into(), content }
         })
-    }
-}
-
-impl Role {
-    const fn as_str(self) -> &'static str {
-        match self {
-            Self::System => "system",
-            Self::Developer => "developer",
-            Self::User => "user",
-            Self::Assistant => "assistant",
-        }
     }
 }
 

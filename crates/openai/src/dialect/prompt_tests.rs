@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::DIALECTS;
 use crate::Model;
-use crate::encode::{PromptEncoder, SEGMENT_BYTES, Scope};
+use crate::encode::{PromptEncoder, SEGMENT_BYTES};
 use crate::limits::Prefixes;
 
 const TENANT: Tenant = Tenant([1; 16]);
@@ -140,11 +140,10 @@ proptest! {
             let tokens = words.encode(&text);
             let names = Vec::from_iter(BlockHash::root(turn.tenant, turn.salt).chain(&tokens));
 
-            let scope = Scope { tenant: turn.tenant, model: "model", prefixes: &prefixes };
-            let mut encoder = PromptEncoder::new(&*words, scope);
-encoder.segment_bytes = segment_bytes;
+            let mut encoder = PromptEncoder::new(&model, turn.tenant, &prefixes).unwrap();
+            encoder.segment_bytes = segment_bytes;
             let body = body(&history, &text, &turn);
-            let (_, prompt) = DIALECTS[turn.dialect].parse(&model, &encoder, &body).unwrap();
+            let (_, prompt) = DIALECTS[turn.dialect].parse(&encoder, &body).unwrap();
             prop_assert_eq!(prompt.tokens().to_vec(), tokens);
             prop_assert_eq!(prompt.blocks(), names);
         }
@@ -152,30 +151,32 @@ encoder.segment_bytes = segment_bytes;
 }
 
 /// How many bytes of `text` were tokenized.
-fn work(scope: Scope, salt: &str, text: &str) -> usize {
-    let words = Words::default();
-    PromptEncoder::new(&words, scope).text(salt, text);
-    words.bytes_encoded.into_inner()
+fn work(prefixes: &Prefixes, tenant: Tenant, model: &str, salt: &str, text: &str) -> usize {
+    let words = Arc::new(Words::default());
+    let model = Model::new(model, words.clone());
+    PromptEncoder::new(&model, tenant, prefixes).unwrap().text(salt, text);
+    words.bytes_encoded.load(Relaxed)
 }
 
 #[test]
 fn only_the_same_tenant_salt_and_model_are_spared_any_work() {
     let (prefixes, text) = (Prefixes::new(usize::MAX), "word ".repeat(50_000));
-    let scope = Scope { tenant: TENANT, model: "model", prefixes: &prefixes };
-    assert_eq!(work(scope, "", &text), text.len());
-    assert!(work(scope, "", &format!("{text} and more")) < SEGMENT_BYTES);
+    assert_eq!(work(&prefixes, TENANT, "model", "", &text), text.len());
+    assert!(work(&prefixes, TENANT, "model", "", &format!("{text} and more")) < SEGMENT_BYTES);
 
-    assert_eq!(work(scope, "salt", &text), text.len());
-    assert_eq!(work(Scope { tenant: Tenant([2; 16]), ..scope }, "", &text), text.len());
-    assert_eq!(work(Scope { model: "other", ..scope }, "", &text), text.len());
+    assert_eq!(work(&prefixes, TENANT, "model", "salt", &text), text.len());
+    assert_eq!(work(&prefixes, Tenant([2; 16]), "model", "", &text), text.len());
+    assert_eq!(work(&prefixes, TENANT, "other", "", &text), text.len());
 }
 
 #[test]
 fn a_prompt_past_the_context_is_neither_tokenized_to_its_end_nor_remembered() {
     let (prefixes, text) = (Prefixes::new(usize::MAX), " a".repeat(10 * CONTEXT_TOKENS));
-    let scope = Scope { tenant: TENANT, model: "model", prefixes: &prefixes };
     for _ in 0..2 {
         let context_bytes = 2 * CONTEXT_TOKENS;
-        assert!((context_bytes..=context_bytes + SEGMENT_BYTES).contains(&work(scope, "", &text)));
+        assert!(
+            (context_bytes..=context_bytes + SEGMENT_BYTES)
+                .contains(&work(&prefixes, TENANT, "model", "", &text))
+        );
     }
 }

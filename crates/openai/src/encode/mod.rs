@@ -3,20 +3,35 @@
 mod writer;
 
 use baton_gateway::Prompt;
-use baton_protocol::{Message, TokenId, Tokenizer};
+use baton_protocol::{Message, Tenant, TokenId, Tokenizer};
 
-pub(crate) use self::writer::{PromptWriter, SEGMENT_BYTES, Scope};
+use crate::limits::Prefixes;
+use crate::{Encoder, Model};
+
+use self::writer::PromptWriter;
+pub(crate) use self::writer::SEGMENT_BYTES;
 
 /// A tokenizer, at work for one tenant. It stops early at a prompt that fills the context.
 pub struct PromptEncoder<'a> {
+    pub(crate) model: &'a Model,
     tokenizer: &'a dyn Tokenizer,
-    scope: Scope<'a>,
+    tenant: Tenant,
+    /// Where the segments of earlier prompts are kept.
+    prefixes: &'a Prefixes,
     pub(crate) segment_bytes: usize,
 }
 
 impl<'a> PromptEncoder<'a> {
-    pub(crate) fn new(tokenizer: &'a dyn Tokenizer, scope: Scope<'a>) -> Self {
-        Self { tokenizer, scope, segment_bytes: SEGMENT_BYTES }
+    /// `None` if only an engine has the model's tokenizer.
+    pub(crate) fn new(model: &'a Model, tenant: Tenant, prefixes: &'a Prefixes) -> Option<Self> {
+        let Encoder::Local(tokenizer) = &model.encoder else { return None };
+        Some(Self {
+            model,
+            tokenizer: &**tokenizer,
+            tenant,
+            prefixes,
+            segment_bytes: SEGMENT_BYTES,
+        })
     }
 
     pub(crate) fn context_tokens(&self) -> usize {
@@ -28,13 +43,13 @@ impl<'a> PromptEncoder<'a> {
         salt: &str,
         mut messages: impl Iterator<Item = Message<'m>>,
     ) -> Prompt {
-        let mut writer = self.writer(salt);
+        let mut writer = PromptWriter::new(self, salt);
         self.tokenizer.render_chat(&mut messages, &mut |text| writer.write(text));
         writer.finish()
     }
 
     pub(crate) fn text(&self, salt: &str, text: &str) -> Prompt {
-        let mut writer = self.writer(salt);
+        let mut writer = PromptWriter::new(self, salt);
         writer.write(text);
         writer.finish()
     }
@@ -43,11 +58,6 @@ impl<'a> PromptEncoder<'a> {
     pub(crate) fn ids(&self, salt: &str, mut ids: Vec<TokenId>) -> Option<Prompt> {
         ids.truncate(self.context_tokens());
         let are_known = ids.iter().all(|&id| self.tokenizer.has_token(id));
-        are_known.then(|| Prompt::new(self.scope.tenant, salt, ids))
-    }
-
-    fn writer(&self, salt: &str) -> PromptWriter<'a> {
-        PromptWriter::new(self.tokenizer, self.scope, salt, self.context_tokens())
-            .with_segment_bytes(self.segment_bytes)
+        are_known.then(|| Prompt::new(self.tenant, salt, ids))
     }
 }

@@ -5,27 +5,15 @@
 //! hashes, which begins with the tenant, the salt and the model, and covers all the text up to its end.
 
 use baton_gateway::{Prompt, Segment};
-use baton_protocol::{Tenant, TextEncoder};
 
-use crate::limits::{PrefixKey, Prefixes};
+use super::PromptEncoder;
+use crate::limits::PrefixKey;
 
 /// BLAKE3 is at its fastest from this size on. On average a turn tokenizes half of this a second time.
 pub(crate) const SEGMENT_BYTES: usize = 16 << 10;
 
-/// Whose prompts may share segments, and where those are kept.
-#[derive(Clone, Copy)]
-pub(crate) struct Scope<'a> {
-    pub(crate) tenant: Tenant,
-    /// Stands for the tokenizer.
-    pub(crate) model: &'a str,
-    pub(crate) prefixes: &'a Prefixes,
-}
-
 pub(crate) struct PromptWriter<'a> {
-    encoder: &'a dyn TextEncoder,
-    scope: Scope<'a>,
-    tokens_max: usize,
-    segment_bytes: usize,
+    encoder: &'a PromptEncoder<'a>,
     prompt: Prompt,
     /// Of the last segment, if there is one.
     key: Option<PrefixKey>,
@@ -37,19 +25,11 @@ pub(crate) struct PromptWriter<'a> {
 }
 
 impl<'a> PromptWriter<'a> {
-    /// Once it has `tokens_max` it drops all further text, and remembers nothing. That prompt must be refused.
-    pub(crate) fn new(
-        encoder: &'a dyn TextEncoder,
-        scope: Scope<'a>,
-        salt: &str,
-        tokens_max: usize,
-    ) -> Self {
+    /// Once the context is full it drops all further text, and remembers nothing. That prompt must be refused.
+    pub(crate) fn new(encoder: &'a PromptEncoder, salt: &str) -> Self {
         Self {
             encoder,
-            scope,
-            tokens_max,
-            segment_bytes: SEGMENT_BYTES,
-            prompt: Prompt::new(scope.tenant, salt, Vec::new()),
+            prompt: Prompt::new(encoder.tenant, salt, Vec::new()),
             key: None,
             pending: String::new(),
             searched_bytes: 0,
@@ -57,16 +37,12 @@ impl<'a> PromptWriter<'a> {
         }
     }
 
-    pub(super) fn with_segment_bytes(self, segment_bytes: usize) -> Self {
-        Self { segment_bytes, ..self }
-    }
-
     /// Adds the next of the text. How it is divided among calls changes no token.
     pub(crate) fn write(&mut self, mut text: &str) {
+        let segment_bytes = self.encoder.segment_bytes;
         while !self.is_full() {
             // A text with no cuts is searched each time that it has doubled.
-            let wanted =
-                (self.segment_bytes + self.segment_bytes / 64).max(2 * self.searched_bytes);
+            let wanted = (segment_bytes + segment_bytes / 64).max(2 * self.searched_bytes);
             let missing = wanted.saturating_sub(self.pending.len());
             if text.len() < missing {
                 return self.pending.push_str(text);
@@ -81,10 +57,10 @@ impl<'a> PromptWriter<'a> {
     pub(crate) fn finish(mut self) -> Prompt {
         self.cut_segments();
         if !self.is_full() {
-            self.prompt.extend(&self.encoder.encode(&self.pending));
+            self.prompt.extend(&self.encoder.tokenizer.encode(&self.pending));
         }
         if !self.is_full() {
-            let Scope { tenant, prefixes, .. } = self.scope;
+            let PromptEncoder { tenant, prefixes, .. } = *self.encoder;
             self.new_segments.into_iter().for_each(|(key, it)| prefixes.insert(tenant, key, it));
         }
         self.prompt.shrink_to_fit();
@@ -92,13 +68,14 @@ impl<'a> PromptWriter<'a> {
     }
 
     fn is_full(&self) -> bool {
-        self.prompt.tokens().len() >= self.tokens_max
+        self.prompt.tokens().len() >= self.encoder.context_tokens()
     }
 
     fn cut_segments(&mut self) {
+        let PromptEncoder { tokenizer, segment_bytes, .. } = *self.encoder;
         let (mut pending, mut start) = (std::mem::take(&mut self.pending), 0);
         while !self.is_full()
-            && let Some(length) = self.encoder.first_cut(&pending[start..], self.segment_bytes)
+            && let Some(length) = tokenizer.first_cut(&pending[start..], segment_bytes)
         {
             self.add_segment(&pending[start..][..length]);
             start += length;
@@ -108,15 +85,15 @@ impl<'a> PromptWriter<'a> {
     }
 
     fn add_segment(&mut self, text: &str) {
-        let Scope { tenant, model, prefixes } = self.scope;
+        let PromptEncoder { tenant, model, prefixes, .. } = *self.encoder;
         // With no tokens yet, the prompt's name is a secret of its tenant and salt.
-        let root = || blake3::hash(&[&self.prompt.name().0, model.as_bytes()].concat()).into();
+        let root = || blake3::hash(&[&self.prompt.name().0, model.name.as_bytes()].concat()).into();
         let key = blake3::keyed_hash(&self.key.unwrap_or_else(root), text.as_bytes()).into();
         self.key = Some(key);
         match prefixes.find(tenant, &key) {
             Some(segment) => self.prompt.reuse(segment),
             None => {
-                let segment = self.prompt.extend_and_share(&self.encoder.encode(text));
+                let segment = self.prompt.extend_and_share(&self.encoder.tokenizer.encode(text));
                 self.new_segments.push((key, segment));
             }
         }

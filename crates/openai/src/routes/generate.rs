@@ -84,7 +84,7 @@ impl Api {
         connection: &Arc<Connection>,
     ) -> Result<Response, Error> {
         let id = Id::new(head.tenant, id);
-        let parsed = self.read_in_time(&mut head, id, body, connection, &mut None).await?;
+        let parsed = self.read(&mut head, id, body, connection, &mut None).await?;
         Ok(json(json!({"input_tokens": parsed.prompt.tokens().len()}).to_string()))
     }
 
@@ -145,8 +145,7 @@ impl Api {
         let parsed = match head.kept_prompt.take() {
             Some(kept) => Parsed { waited: head.read_at.elapsed(), ..*kept },
             None => {
-                let parsed =
-                    self.read_in_time(head, whole_id, body, connection, &mut early).await?;
+                let parsed = self.read(head, whole_id, body, connection, &mut early).await?;
                 head.kept_prompt = head.has_new_id.then(|| Box::new(parsed.clone()));
                 parsed
             }

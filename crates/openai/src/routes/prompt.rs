@@ -8,7 +8,7 @@ use baton_gateway::{Code, Error};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, RequestKey};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Api;
 use super::head::Generate;
@@ -16,7 +16,7 @@ use super::listener::Listener;
 use super::parsed::Parsed;
 use crate::body::{self, Buffer, RequestBody};
 use crate::dialect::{mended, seems_batch};
-use crate::encode::{PromptEncoder, Scope};
+use crate::encode::PromptEncoder;
 use crate::limits::{Connection, Lease};
 use crate::vllm::Vllm;
 use crate::{Encoder, Model};
@@ -25,7 +25,7 @@ use crate::{Encoder, Model};
 const CANCELS_UNHEARD_MAX: Duration = Duration::from_millis(20);
 
 impl Api {
-    pub(super) async fn read_in_time(
+    pub(super) async fn read(
         &self,
         head: &mut Generate,
         id: Id,
@@ -33,23 +33,7 @@ impl Api {
         connection: &Arc<Connection>,
         early: &mut Option<Listener>,
     ) -> Result<Parsed, Error> {
-        let time_left = head.time_left();
-        let read = self.read(head, id, body, connection, early);
-        match time_left {
-            Some(time_left) => timeout(time_left, read).await.map_err(|_| Error::TIMEOUT)?,
-            None => read.await,
-        }
-    }
-
-    async fn read(
-        &self,
-        head: &mut Generate,
-        id: Id,
-        body: &mut impl RequestBody,
-        connection: &Arc<Connection>,
-        early: &mut Option<Listener>,
-    ) -> Result<Parsed, Error> {
-        let has_new_id = head.has_new_id;
+        let (has_new_id, time_left) = (head.has_new_id, head.time_left());
         let is_read = Notify::new();
         let parse = async {
             let read = match head.kept_body.take() {
@@ -85,6 +69,7 @@ impl Api {
             biased;
             parsed = parse => parsed,
             error = cancelled => Err(error),
+            () = sleep(time_left.unwrap_or_default()), if time_left.is_some() => Err(Error::TIMEOUT),
         }
     }
 
@@ -161,17 +146,14 @@ impl Api {
     ) -> Result<Parsed, Error> {
         let model = self.choose_model(head, &bytes).await?;
         let Generate { dialect, tenant, .. } = *head;
-        let (tokenizer, length) = match &model.encoder {
-            Encoder::Local(tokenizer) => (tokenizer.clone(), bytes.len()),
-            Encoder::Vllm(vllm) => {
-                return Box::pin(self.render(model.clone(), vllm.clone(), head, key, bytes, lease))
-                    .await;
-            }
-        };
+        if let Encoder::Vllm(vllm) = &model.encoder {
+            return Box::pin(self.render(model.clone(), vllm.clone(), head, key, bytes, lease))
+                .await;
+        }
+        let length = bytes.len();
         let parse = move || {
-            let scope = Scope { tenant, model: &model.name, prefixes: lease.memory().prefixes() };
-            let encoder = PromptEncoder::new(&*tokenizer, scope);
-            let (ask, prompt) = dialect.parse(&model, &encoder, &mended(&bytes))?;
+            let encoder = PromptEncoder::new(&model, tenant, lease.memory().prefixes());
+            let (ask, prompt) = dialect.parse(&encoder.expect("it is local"), &mended(&bytes))?;
             Ok(Parsed::new(model, ask, prompt, BodyDigest::of(dialect.route(), &bytes)))
         };
         self.parsers.run(head.sender(), head.wait_limit(), length, parse).await?

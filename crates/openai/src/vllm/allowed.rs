@@ -52,6 +52,13 @@ impl Route {
 
 const OBJECTS_MAX: usize = 16_384;
 
+/// What a route has unless it says otherwise: no limit on its answer, and no rewriting.
+#[rustfmt::skip]
+const AS_IT_IS: Route = Route {
+    path: "", prompt: &[], limits: &[], limit: "", options: &[],
+    objects_max: OBJECTS_MAX, as_chat: None, idle: &[], names: &[],
+};
+
 #[rustfmt::skip]
 pub(super) const ROUTES: [Route; 7] = [
     Route {
@@ -63,8 +70,7 @@ pub(super) const ROUTES: [Route; 7] = [
         limits: MAX_TOKENS,
         limit: "max_completion_tokens",
         options: &[CHAT_OPTIONS, COMPLETION_OPTIONS, TEMPLATE, SAMPLING, REFUSED],
-        objects_max: OBJECTS_MAX,
-        as_chat: None, idle: &[], names: &[],
+        ..AS_IT_IS
     },
     Route {
         path: COMPLETIONS,
@@ -72,8 +78,7 @@ pub(super) const ROUTES: [Route; 7] = [
         limits: MAX_TOKENS,
         limit: "max_tokens",
         options: &[&[("logprobs", May(Either(&[Integer, Bool])))], COMPLETION_OPTIONS, SAMPLING, REFUSED],
-        objects_max: OBJECTS_MAX,
-        as_chat: None, idle: &[], names: &[],
+        ..AS_IT_IS
     },
     Route {
         path: RESPONSES,
@@ -94,8 +99,6 @@ pub(super) const ROUTES: [Route; 7] = [
     Route {
         path: TOKENIZERS[0],
         prompt: &[("prompt", May(Text)), ("messages", May(List(ANY, &MESSAGE)))],
-        limits: &[],
-        limit: "",
         options: &[&[
             ("tools", May(List(ANY, &TOOL))), ("chat_template_kwargs", May(Schema)),
             DOCUMENTS, ("reasoning_effort", May(EFFORT)), ("response_format", May(RESPONSE_FORMAT)),
@@ -103,14 +106,13 @@ pub(super) const ROUTES: [Route; 7] = [
             ("add_special_tokens", May(Bool)), ("return_token_strs", May(Bool)),
             ("chat_template", NEVER), ("media_io_kwargs", Only("{}")), ("mm_processor_kwargs", Only("{}")),
         ]],
-        objects_max: OBJECTS_MAX,
-        as_chat: None, idle: &[], names: &[],
+        ..AS_IT_IS
     },
     Route {
         path: TOKENIZERS[1],
         prompt: &[("tokens", Must(TOKENS))],
-        limits: &[], limit: "", options: &[], objects_max: 0,
-        as_chat: None, idle: &[], names: &[],
+        objects_max: 0,
+        ..AS_IT_IS
     },
 ];
 

@@ -22,6 +22,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const PREFACE_BYTES: usize = 24;
 pub(super) const HEAD_BYTES: usize = 9;
 
+#[derive(Default)]
 pub(super) struct Sweeps {
     /// What comes before the next head, or before the rest of it.
     skipped_bytes: usize,
@@ -38,15 +39,7 @@ pub(super) struct Sweeps {
 
 impl Sweeps {
     pub(super) fn new() -> Self {
-        Self {
-            skipped_bytes: PREFACE_BYTES,
-            head: Vec::new(),
-            is_in_headers: false,
-            is_long_data: false,
-            last_stream: 0,
-            frames: 0,
-            paid_until: None,
-        }
+        Self { skipped_bytes: PREFACE_BYTES, ..Self::default() }
     }
 
     /// Takes the connection's next bytes. An error if they go over its ration.
