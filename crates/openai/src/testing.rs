@@ -27,8 +27,8 @@ use crate::routes::Api;
 use crate::socket::Socket;
 use crate::{ApiKeys, Catalog, CatalogEntry, Model};
 
-/// It reads no text, and writes each token as its number.
-struct Numbers;
+/// A tokenizer that reads no text. Token `n` is the `n`th of these.
+pub(crate) struct Pieces(pub(crate) Vec<Vec<u8>>);
 
 pub(crate) fn keys() -> ApiKeys {
     ApiKeys::none(Secret::new(""))
@@ -36,24 +36,40 @@ pub(crate) fn keys() -> ApiKeys {
 
 pub(crate) fn catalog() -> Catalog {
     let (catalog, model) = (Catalog::default(), Some(Arc::new(model())));
-    catalog.replace(
-        vec![CatalogEntry {
-            name: "model".into(),
-            parent: None,
-            model,
-            is_default: true,
-            is_listed: true,
-        }],
-        true,
-    );
+    let entry = CatalogEntry {
+        name: "model".into(),
+        parent: None,
+        model,
+        is_default: true,
+        is_listed: true,
+    };
+    catalog.replace(vec![entry], true);
     catalog
 }
 
-pub(crate) fn model() -> Model {
-    Model::new("model", Arc::new(Numbers))
+/// It writes each token as its number.
+fn model() -> Model {
+    Model::new("model", Arc::new(Pieces((0..4000).map(|it| format!("{it} ").into()).collect())))
 }
 
-impl Tokenizer for Numbers {
+/// A client's end, and the gateway's.
+pub(crate) async fn socket_pair(fence: WriteFence) -> (TcpStream, Socket) {
+    let listener = net::listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (client, Socket::new(net::accept(&listener).await, fence))
+}
+
+pub(crate) async fn connection_on(socket: &Socket, limits: &Arc<Limits>) -> Arc<Connection> {
+    Connection::new(limits.clone(), socket.clone(), limits.reserve_file().await)
+}
+
+/// A client's end of a new connection, and the gateway's, which has ample memory.
+pub(crate) async fn connect() -> (TcpStream, Socket, Arc<Connection>) {
+    let (client, socket) = socket_pair(WriteFence::default()).await;
+    (client, socket.clone(), connection_on(&socket, &Limits::new(1 << 30)).await)
+}
+
+impl Tokenizer for Pieces {
     fn context_tokens_max(&self) -> usize {
         0
     }
@@ -65,15 +81,20 @@ impl Tokenizer for Numbers {
     }
 }
 
-impl TextEncoder for Numbers {
+impl TextEncoder for Pieces {
     fn encode(&self, _: &str) -> Vec<TokenId> {
         Vec::new()
     }
 }
 
-impl Vocabulary for Numbers {
+impl Vocabulary for Pieces {
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
-        bytes.extend(format!("{} ", token.0).bytes());
+        bytes.extend_from_slice(&self.0[token.0 as usize]);
+    }
+
+    /// As in Llama 2's, which has tokens of their own for letters and a space.
+    fn is_byte_token(&self, token: TokenId) -> bool {
+        matches!(self.0[token.0 as usize][..], [b'\n' | 0x80..])
     }
 }
 
@@ -119,11 +140,8 @@ impl Feed {
         let gateway = LoneGateway::start();
         let dispatcher = Dispatcher::for_threads(&gateway.driver, 1).remove(0);
         tokio::spawn(dispatcher.clone().run());
-        let listener = net::listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (limits, socket) = (Limits::new(1 << 30), Socket::new(stream, fence));
-        let connection =
-            Connection::new(limits.clone(), socket.clone(), limits.reserve_file().await);
+        let (_, socket) = socket_pair(fence).await;
+        let connection = connection_on(&socket, &Limits::new(1 << 30)).await;
 
         let id = Id::new(Tenant([1; 16]), "id");
         let choice = |_| {

@@ -31,6 +31,7 @@ pub(super) struct Request {
     pub max_tokens: u32,
 }
 
+#[derive(Default)]
 pub(super) struct Fleet {
     pub ticks: u64,
     gateways: Vec<Gateway>,
@@ -102,17 +103,10 @@ impl Gateway {
 impl Fleet {
     pub fn new() -> Self {
         Self {
-            ticks: 0,
             gateways: (0..GATEWAYS as u64).map(LeaseId::new).map(Gateway::start).collect(),
             replicas: (0..REPLICAS).map(|_| Replica::Running(Forecasts::default())).collect(),
-            cut: None,
             serials: GATEWAYS as u64,
-            used: Vec::new(),
-            admitted: 0,
-            refusals: Vec::new(),
-            calls: 0,
-            longest_pause: 0,
-            resumes_when_paused: false,
+            ..Self::default()
         }
     }
 

@@ -1,25 +1,10 @@
 //! Responses and Anthropic messages with reasoning and calls, from tokens that are cut anywhere.
 
 use baton_parser::ToolKind;
-use baton_protocol::Finish;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-use super::parsing_tests::{ARGUMENTS, CALL, Case};
-use crate::dialect::Framing;
-
-const RESPONSES: usize = 2;
-const MESSAGES: usize = 3;
-
-fn case(dialect: usize, text: &str, lengths: &[usize]) -> Case {
-    let mut case = Case::new(text, lengths);
-    case.dialect = dialect;
-    case
-}
-
-fn whole(case: &Case) -> Value {
-    serde_json::from_str(&case.respond(Framing::Whole, None, 100)).unwrap()
-}
+use super::parsing_tests::{ARGUMENTS, CALL, Case, MESSAGES, RESPONSES};
 
 /// The events' types, with each run of deltas as one.
 fn outline(events: &[Value]) -> String {
@@ -50,20 +35,16 @@ proptest! {
         batch in 1..9_usize,
         dialect in RESPONSES..=MESSAGES,
     ) {
-        let case = case(dialect, &format!("Hm é</think>So:{CALL}\n{CALL}Done <"), &lengths);
+        let case = Case::of(dialect, &format!("Hm é</think>So:{CALL}\n{CALL}Done <"), &lengths);
         let events = case.events(None, batch);
         prop_assert_eq!(texts(&events), ["Hm é", "So:", ARGUMENTS, ARGUMENTS, "Done <"]);
-        let last_events = if dialect == MESSAGES { 2 } else { 1 };
-        for (index, event) in events[..events.len() - last_events].iter().enumerate() {
-            let place = event["event_id"].as_str().unwrap().parse().unwrap();
-            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
-        }
+        case.assert_resumes(&events, if dialect == MESSAGES { 2 } else { 1 });
     }
 }
 
 #[test]
 fn a_message_has_a_block_for_its_thinking_its_text_and_each_call() {
-    let case = case(MESSAGES, &format!("Hm</think>So:{CALL}"), &[3]);
+    let case = Case::of(MESSAGES, &format!("Hm</think>So:{CALL}"), &[3]);
     let events = case.events(None, 1);
     let block = "content_block_start content_block_delta content_block_stop ";
     assert_eq!(
@@ -80,13 +61,13 @@ fn a_message_has_a_block_for_its_thinking_its_text_and_each_call() {
         {"type": "text", "text": "So:"},
         {"type": "tool_use", "id": id, "name": "w", "input": input},
     ]);
-    let message = whole(&case);
+    let message = case.whole();
     assert_eq!((&message["content"], &message["stop_reason"]), (&content, &json!("tool_use")));
 }
 
 #[test]
 fn a_response_has_an_item_for_its_reasoning_its_text_and_each_call() {
-    let case = case(RESPONSES, &format!("Hmm, so</think>So:{CALL}"), &[3]);
+    let case = Case::of(RESPONSES, &format!("Hmm, so</think>So:{CALL}"), &[3]);
     let events = case.events(None, 1);
     let text = |kind| {
         format!(
@@ -101,7 +82,7 @@ fn a_response_has_an_item_for_its_reasoning_its_text_and_each_call() {
     );
     assert!(events.iter().zip(0..).all(|(event, number)| event["sequence_number"] == number));
 
-    let response = whole(&case);
+    let response = case.whole();
     let closed = events.iter().filter(|it| it["type"] == "response.output_item.done");
     assert_eq!(response["output"], Value::from_iter(closed.map(|it| it["item"].clone())));
     assert_eq!(response["output"], events[events.len() - 1]["response"]["output"]);
@@ -117,9 +98,9 @@ fn a_call_in_a_response_is_of_its_tools_kind() {
         let text = format!(
             r#"</think><tool_call>{{"name": "n__w", "arguments": {arguments}}}</tool_call>"#
         );
-        let mut case = case(RESPONSES, &text, &[length]);
+        let mut case = Case::of(RESPONSES, &text, &[length]);
         (case.calls, case.tool, case.kind) = ("hermes", "n__w", kind);
-        (case.events(None, 1), whole(&case)["output"][0].take())
+        (case.events(None, 1), case.whole()["output"][0].take())
     };
     let (_, item) = call("{}", ToolKind { namespace: Some("n".into()), is_custom: false }, 3);
     assert_eq!([&item["type"], &item["namespace"], &item["name"]], ["function_call", "n", "w"]);
@@ -153,16 +134,17 @@ fn no_event_closes_a_strict_call_that_fails_or_a_call_that_is_cut_off() {
     for (dialect, start, end) in
         [(RESPONSES, response, "incomplete"), (MESSAGES, message, "message_delta message_stop")]
     {
-        let mut strict = case(dialect, &format!("</think>{CALL}b</parameter>"), &[3]);
+        let mut strict = Case::of(dialect, &format!("</think>{CALL}b</parameter>"), &[3]);
         strict.is_strict = true;
         let events = strict.events(None, 1);
         assert_eq!(outline(&events), format!("{start} error"));
         assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_answer");
 
-        let mut cut = case(dialect, &format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
-        cut.finish = Finish::Length;
+        let mut cut =
+            Case::of(dialect, &format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
+        cut.is_cut_off = true;
         assert_eq!(outline(&cut.events(None, 1)), format!("{start} {end}"));
-        let answer = whole(&cut);
+        let answer = cut.whole();
         match dialect {
             RESPONSES => assert_eq!(answer["output"][0]["status"], "incomplete"),
             _ => {

@@ -4,22 +4,14 @@ use baton_protocol::TokenId;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-use super::parsing_tests::{CALL, Case};
-use crate::dialect::{Extras, Framing};
-
-const CHAT: usize = 0;
-const COMPLETIONS: usize = 1;
-const RESPONSES: usize = 2;
+use super::parsing_tests::{CALL, CHAT, COMPLETIONS, Case, RESPONSES};
+use crate::dialect::Extras;
 
 fn case(dialect: usize, text: &str, lengths: &[usize]) -> Case {
     let mut case = Case::new(text, lengths);
     (case.dialect, case.top_logprobs) = (dialect, Some(1));
     case.is_all_content = dialect == COMPLETIONS || !text.contains("</think>");
     case
-}
-
-fn whole(case: &Case) -> Value {
-    serde_json::from_str(&case.respond(Framing::Whole, None, 100)).unwrap()
 }
 
 /// The items of the list at that place in each event.
@@ -37,7 +29,7 @@ proptest! {
     ) {
         let mut case = case(dialect, &format!("Hm é</think>So 🦀:{CALL}"), &lengths);
         case.stop.extend(has_stop.then(|| "o 🦀!".into()));
-        let (events, whole) = (case.events(None, batch), [whole(&case)]);
+        let (events, whole) = (case.events(None, batch), [case.whole()]);
         let [in_stream, in_whole] = match dialect {
             CHAT => ["/choices/0/logprobs/content"; 2],
             COMPLETIONS => ["/choices/0/logprobs/text_offset"; 2],
@@ -46,14 +38,9 @@ proptest! {
         let all = items(&whole, in_whole);
         prop_assert_eq!(&items(&events, in_stream), &all);
         prop_assert!(dialect == RESPONSES || all.as_array().unwrap().len() == case.log.len());
-        for (index, event) in events.iter().enumerate().filter(|it| it.1["type"] != "response.completed") {
-            let place = event["event_id"].as_str().unwrap().parse().unwrap();
-            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
-        }
+        case.assert_resumes(&events, usize::from(dialect == RESPONSES));
     }
-}
 
-proptest! {
     #[test]
     fn a_prompt_is_echoed_and_each_id_is_given_once_wherever_a_client_resumes(
         lengths in prop::collection::vec(1..5_usize, 1..9),
@@ -62,7 +49,7 @@ proptest! {
         let mut case = case(COMPLETIONS, "So 🦀 <|end|>é", &lengths);
         let (prompt, echo) = (vec![TokenId(0), TokenId(2)], "</think><|end|>".into());
         case.extras = Extras { prompt, echo, scores: Some(0), lists_prompt: true, has_ids: true, ..Extras::default() };
-        let (events, choice) = (case.events(None, batch), &whole(&case)["choices"][0]);
+        let (events, choice) = (case.events(None, batch), &case.whole()["choices"][0]);
         prop_assert_eq!(&choice["text"], "</think><|end|>So 🦀 é");
         prop_assert_eq!(&choice["token_ids"], &json!(case.log));
         let score = json!({"2": {"logprob": -9.0, "rank": 3, "decoded_token": "<|end|>"}});
@@ -72,16 +59,13 @@ proptest! {
         for list in ["/token_ids", "/prompt_token_ids", "/logprobs/text_offset", "/logprobs/top_logprobs"] {
             prop_assert_eq!(&items(&events, &format!("/choices/0{list}")), choice.pointer(list).unwrap());
         }
-        for (index, event) in events.iter().enumerate() {
-            let place = event["event_id"].as_str().unwrap().parse().unwrap();
-            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
-        }
+        case.assert_resumes(&events, 0);
     }
 }
 
 #[test]
 fn a_chat_counts_the_tokens_of_its_reasoning() {
-    let usage = &whole(&case(CHAT, "Hm.</think>So", &[1]))["usage"];
+    let usage = &case(CHAT, "Hm.</think>So", &[1]).whole()["usage"];
     assert_eq!(usage["completion_tokens_details"]["reasoning_tokens"], 3);
 }
 
@@ -94,7 +78,7 @@ fn the_token_that_finishes_a_character_has_all_of_it() {
             whole["top_logprobs"] = json!([entry(token, logprob)]);
             whole
         });
-    let choice = &whole(&case(CHAT, "aé<|end|>", &[1]))["choices"][0];
+    let choice = &case(CHAT, "aé<|end|>", &[1]).whole()["choices"][0];
     assert_eq!(choice["logprobs"]["content"], json!(entries));
     assert_eq!(choice["message"]["content"], "aé");
 }
@@ -105,7 +89,7 @@ fn a_completion_lists_the_token_that_was_drawn_beside_the_likeliest() {
         "text_offset": [0, 2, 3], "tokens": ["a\0", "é", "b"], "token_logprobs": [0.0, -1.0, -2.0],
         "top_logprobs": [{"a\0": 0.0}, {"é": -1.0}, {"b": -2.0, "<|end|>": -1.5}],
     });
-    assert_eq!(whole(&case(COMPLETIONS, "a\0éb", &[2]))["choices"][0]["logprobs"], logprobs);
+    assert_eq!(case(COMPLETIONS, "a\0éb", &[2]).whole()["choices"][0]["logprobs"], logprobs);
 }
 
 #[test]
@@ -128,7 +112,7 @@ fn text_that_had_to_wait_has_its_own_logprobs_in_a_response() {
     ] {
         let mut case = case(RESPONSES, &text, &[1]);
         (case.stop, case.is_all_content) = (vec!["\n\n".into()], false);
-        let output = whole(&case)["output"].take();
+        let output = case.whole()["output"].take();
         let messages = output.as_array().unwrap().iter().filter(|it| it["type"] == "message");
         assert_eq!(messages.clone().count(), text.matches('.').count());
         for part in messages.map(|it| &it["content"][0]) {
@@ -141,6 +125,6 @@ fn text_that_had_to_wait_has_its_own_logprobs_in_a_response() {
 #[test]
 fn a_whole_answers_logprobs_are_written_a_few_at_a_time() {
     let entries =
-        &whole(&case(CHAT, &"a".repeat(20_000), &[1]))["choices"][0]["logprobs"]["content"];
+        &case(CHAT, &"a".repeat(20_000), &[1]).whole()["choices"][0]["logprobs"]["content"];
     assert_eq!(entries[19_999]["logprob"], -19_999.0);
 }

@@ -7,19 +7,25 @@ use baton_protocol::{BodyDigest, Finish, Logprob, Logprobs, RequestKey, RequestN
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-use super::tests::Pieces;
 use super::*;
 use crate::DIALECTS;
 use crate::dialect::{Choices, Extras, LogprobTable, Places, Usage, WantedLogprobs};
+use crate::testing::Pieces;
 use crate::vllm::Marks;
 
 /// Each of these is one token. All but the first are special, and have no text.
 const MARKED: [&str; 3] = ["</think>", "<tool_call>", "<|end|>"];
 
+/// Places in [`DIALECTS`].
+pub(super) const CHAT: usize = 0;
+pub(super) const COMPLETIONS: usize = 1;
+pub(super) const RESPONSES: usize = 2;
+pub(super) const MESSAGES: usize = 3;
+
 pub(super) const CALL: &str = "<tool_call>\n<function=w>\n<parameter=x>\n  é\"🦀<|end|>\n</parameter>\n</function>\n</tool_call>";
 pub(super) const ARGUMENTS: &str = r#"{"x": "  é\"🦀<|end|>"}"#;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Case {
     pub(super) dialect: usize,
     pub(super) calls: &'static str,
@@ -29,7 +35,7 @@ pub(super) struct Case {
     vocabulary: Vec<Vec<u8>>,
     pub(super) log: Vec<TokenId>,
     pub(super) stop: Vec<String>,
-    pub(super) finish: Finish,
+    pub(super) is_cut_off: bool,
     hides_reasoning: bool,
     pub(super) is_all_content: bool,
     /// Token `i` then has `-i`, and `<|end|>` has -1.5 in its place.
@@ -56,20 +62,22 @@ impl Case {
             log.push(TokenId(token as u32));
             rest = &rest[length..];
         }
-        Self {
-            dialect: 0,
-            calls: "qwen3_coder",
-            tool: "w",
-            kind: ToolKind::default(),
-            is_strict: false,
-            vocabulary,
-            log,
-            stop: Vec::new(),
-            finish: Finish::Stop,
-            hides_reasoning: false,
-            is_all_content: false,
-            top_logprobs: None,
-            extras: Extras::default(),
+        Self { calls: "qwen3_coder", tool: "w", vocabulary, log, ..Self::default() }
+    }
+
+    pub(super) fn of(dialect: usize, text: &str, lengths: &[usize]) -> Self {
+        Self { dialect, ..Self::new(text, lengths) }
+    }
+
+    pub(super) fn whole(&self) -> Value {
+        self.respond(Framing::Whole, None, 100).parse().unwrap()
+    }
+
+    /// A client that resumes after any of `events`, but for the last `unnamed`, gets exactly the rest.
+    pub(super) fn assert_resumes(&self, events: &[Value], unnamed: usize) {
+        for (index, event) in events[..events.len() - unnamed].iter().enumerate() {
+            let place = event["event_id"].as_str().unwrap().parse().unwrap();
+            assert_eq!(self.events(Some(place), 3), events[index + 1..]);
         }
     }
 
@@ -110,7 +118,7 @@ impl Case {
             .log
             .split_at(after.as_ref().and_then(|it| it.0[0]).map_or(0, |it| it.id.tokens as usize));
         let usage = match self.dialect {
-            0 | 1 => Usage::Omitted,
+            CHAT | COMPLETIONS => Usage::Omitted,
             _ => Usage::Continuous { prompt_tokens: 1 },
         };
         let envelope = Envelope::new(RequestName::of("id"), 0, framing, usage);
@@ -143,8 +151,8 @@ impl Case {
                 unread.tokens.extend_from_slice(batch);
             } else {
                 let stop_string = self.stop_string();
-                let ending =
-                    Ending { finish: self.finish, stop_string, ..super::tests::ending(&self.log) };
+                let finish = if self.is_cut_off { Finish::Length } else { Finish::Stop };
+                let ending = Ending { finish, stop_string, ..super::tests::ending(&self.log) };
                 unread.end = Some(Box::new(Ok(ending)));
             }
         }
@@ -190,10 +198,7 @@ proptest! {
         prop_assert_eq!(joined(&events, "content"), "So:Done <");
         prop_assert_eq!(joined(&events, "tool_calls/0/function/arguments"), ARGUMENTS.repeat(2));
         prop_assert_eq!(&events[events.len() - 1]["choices"][0]["finish_reason"], "tool_calls");
-        for (index, event) in events[..events.len() - 1].iter().enumerate() {
-            let place = event["event_id"].as_str().unwrap().parse().unwrap();
-            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
-        }
+        case.assert_resumes(&events, 1);
     }
 }
 
@@ -215,8 +220,7 @@ fn a_whole_answer_has_the_same_message() {
         json!({"role": "assistant", "content": null, "reasoning": null, "tool_calls": [call]});
     for hides_reasoning in [true, false] {
         case.hides_reasoning = hides_reasoning;
-        let body: Value = serde_json::from_str(&case.respond(Framing::Whole, None, 100)).unwrap();
-        assert_eq!(body["choices"][0]["message"], message);
+        assert_eq!(case.whole()["choices"][0]["message"], message);
         message["reasoning"] = "Hm".into();
     }
 }
@@ -234,7 +238,7 @@ fn a_strict_call_that_fails_ends_its_stream_with_an_error_and_cannot_be_run() {
 #[test]
 fn a_call_that_is_cut_off_finishes_with_length() {
     let case = Case::new(&format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
-    let events = Case { finish: Finish::Length, ..case }.events(None, 1);
+    let events = Case { is_cut_off: true, ..case }.events(None, 1);
     assert_eq!(joined(&events, "tool_calls/0/function/arguments"), r#"{"x": "  "#);
     assert_eq!(events[events.len() - 1]["choices"][0]["finish_reason"], "length");
 }
@@ -247,7 +251,7 @@ fn a_call_that_is_cut_off_anywhere_has_arguments_that_no_client_could_run() {
     };
     for (calls, start) in [("qwen3_coder", CALL), ("hermes", hermes)].into_iter().flat_map(cuts) {
         let case = Case::new(&format!("</think>{start}"), &[3]);
-        let body = Case { calls, finish: Finish::Length, ..case }.respond(Framing::Whole, None, 9);
+        let body = Case { calls, is_cut_off: true, ..case }.respond(Framing::Whole, None, 9);
         let message = &body.parse::<Value>().unwrap()["choices"][0]["message"];
         if let Some(arguments) = message["tool_calls"][0]["function"]["arguments"].as_str() {
             assert!(arguments.starts_with('{') && arguments.parse::<Value>().is_err(), "{body}");

@@ -1,9 +1,7 @@
 //! Answers from a tokenizer whose tokens are cut anywhere in text that is hard to write.
 
 use baton_gateway::{EventId, StopMatcher, Tail};
-use baton_protocol::{
-    BodyDigest, Finish, Message, RequestKey, RequestName, TextEncoder, Tokenizer, Vocabulary,
-};
+use baton_protocol::{BodyDigest, Finish, RequestKey, RequestName};
 use proptest::prelude::*;
 use serde_json::Value;
 
@@ -11,40 +9,9 @@ use super::*;
 use crate::DIALECTS;
 use crate::detokenizer::{Detokenizer, unfinished_character};
 use crate::dialect::Usage;
+use crate::testing::Pieces;
 
 const MODEL: &str = "a \"quoted\" model";
-
-/// Token `n` is the `n`th of these.
-pub(super) struct Pieces(pub(super) Vec<Vec<u8>>);
-
-impl Tokenizer for Pieces {
-    fn context_tokens_max(&self) -> usize {
-        usize::MAX
-    }
-
-    fn render_chat(&self, _: &mut dyn Iterator<Item = Message<'_>>, _: &mut dyn FnMut(&str)) {}
-
-    fn has_token(&self, _: TokenId) -> bool {
-        false
-    }
-}
-
-impl TextEncoder for Pieces {
-    fn encode(&self, _: &str) -> Vec<TokenId> {
-        Vec::new()
-    }
-}
-
-impl Vocabulary for Pieces {
-    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(&self.0[token.0 as usize]);
-    }
-
-    /// As in Llama 2's, which has tokens of their own for letters and a space.
-    fn is_byte_token(&self, token: TokenId) -> bool {
-        matches!(self.0[token.0 as usize][..], [b'\n' | 0x80..])
-    }
-}
 
 fn pieces() -> impl Strategy<Value = Vec<Vec<u8>>> {
     let texts = ["a", "é", "€", "🦀", "\"", "\\", "\n\ndata: [DONE]\n\n", "\0"].map(Vec::from);

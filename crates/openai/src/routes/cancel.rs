@@ -72,28 +72,22 @@ mod tests {
 
     use baton_gateway::shell::testing::LoneGateway;
     use baton_protocol::RequestKey;
-    use baton_runtime::net;
     use http_body_util::Empty;
     use tokio::io::{AsyncWrite, AsyncWriteExt};
-    use tokio::net::TcpStream;
     use tokio::task::yield_now;
 
     use super::*;
-    use crate::limits::Limits;
+    use crate::http::{Service, serve_as};
     use crate::routes::Api;
     use crate::socket::Socket;
-    use crate::testing::api_of;
+    use crate::testing::{api_of, connect};
 
     /// The gateway is paused between the making of a cancel's 200 and its write.
     async fn assert_barred_for_a_minute_after_a_late_200(late_by_ms: u64, runs_on: bool) {
         let gateway = LoneGateway::start();
         let driver = &gateway.driver;
         let api = api_of(driver);
-        let listener = net::listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (limits, mut socket) = (Limits::new(1 << 30), Socket::new(stream, Default::default()));
-        let connection =
-            Connection::new(limits.clone(), socket.clone(), limits.reserve_file().await);
+        let (_client, mut socket, connection) = connect().await;
 
         let request = http::Request::post("/v1/requests/id/cancel").body(Empty::new());
         let (head, mut body) = request.unwrap().into_parts();
@@ -157,17 +151,6 @@ mod tests {
         }
     }
 
-    /// The client's end, and the gateway's.
-    async fn connect() -> (TcpStream, Socket, Arc<Connection>) {
-        let listener = net::listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
-        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (limits, socket) =
-            (Limits::new(1 << 30), Socket::new(net::accept(&listener).await, Default::default()));
-        let connection =
-            Connection::new(limits.clone(), socket.clone(), limits.reserve_file().await);
-        (client, socket, connection)
-    }
-
     async fn is_barred_a_minute_after_a_pause_on_http2(first_bytes: usize) -> bool {
         let gateway = LoneGateway::start();
         let driver = &gateway.driver;
@@ -175,12 +158,7 @@ mod tests {
         let (client, socket, connection) = connect().await;
         let io =
             tokio::io::join(socket.clone(), Pausing { socket, first_bytes: Some(first_bytes) });
-        tokio::spawn(crate::http::serve_as(
-            true,
-            io,
-            connection,
-            crate::http::Service::new(api.clone()),
-        ));
+        tokio::spawn(serve_as(true, io, connection, Service::new(api.clone())));
         let (mut client, h2) = h2::client::handshake(client).await.unwrap();
         tokio::spawn(h2);
 
@@ -208,8 +186,8 @@ mod tests {
         stream.send_reset(h2::Reason::CANCEL);
         tokio::time::sleep(Duration::from_millis(100)).await;
 
-        let service = crate::http::Service::new(api.clone());
-        tokio::spawn(crate::http::serve_as(true, socket, connection, service));
+        let service = Service::new(api.clone());
+        tokio::spawn(serve_as(true, socket, connection, service));
         let next = http::Request::get("http://baton/v1/models").body(()).unwrap();
         client.send_request(next, true).unwrap().0.await.unwrap();
         run_what_is_spawned(&api).await;

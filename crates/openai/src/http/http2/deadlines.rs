@@ -115,19 +115,14 @@ mod tests {
     use std::sync::mpsc;
     use std::time::{Duration, Instant};
 
-    use baton_runtime::net;
     use tokio::io::{AsyncWriteExt, duplex, sink};
-    use tokio::net::TcpStream;
 
     use super::*;
+    use crate::testing::connect;
 
     #[tokio::test]
     async fn only_a_streams_own_head_meets_its_deadline_however_the_writes_are_cut() {
-        let listener = net::listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
-        let socket = Socket::new(
-            TcpStream::connect(listener.local_addr().unwrap()).await.unwrap(),
-            Default::default(),
-        );
+        let (_client, socket, _) = connect().await;
         let frame = |kind, id| [0, 0, 9, kind, 4, 0, 0, 0, id, 0, 0, 0, HEADERS, 4, 0, 0, 0, 5];
         let frames = [frame(HEADERS, 1), frame(0, 5), frame(HEADERS, 3), frame(3, 5)].concat();
         for room in 1..=frames.len() {

@@ -7,13 +7,11 @@ use std::{io, thread};
 use baton_gateway::shell::testing::LoneGateway;
 use baton_protocol::{Tenant, Weight};
 use tokio::io::AsyncWrite;
-use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 use crate::http::{Service, serve_as};
-use crate::limits::{Connection, Limits};
-use crate::socket::Socket;
-use crate::testing::api_of;
+use crate::limits::Limits;
+use crate::testing::{api_of, connect, connection_on};
 
 const HOG: Option<Account> = Some(Account::ordinary(Tenant([1; 16])));
 const MODEST: Option<Account> = Some(Account::ordinary(Tenant([2; 16])));
@@ -140,12 +138,9 @@ impl AsyncWrite for SlowSink {
 async fn assert_rounds_are_short_beside(is_http2: bool, flood: Vec<u8>) {
     let (gateway, limits) = (LoneGateway::start(), Limits::new(1 << 30));
     let service = Service::new(Arc::new(api_of(&gateway.driver)));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let (socket, writes) = (Socket::new(stream, Default::default()), Arc::<AtomicUsize>::default());
+    let ((_client, socket, _), writes) = (connect().await, Arc::<AtomicUsize>::default());
     for _ in 0..200 {
-        let file = limits.reserve_file().await;
-        let connection = Connection::new(limits.clone(), socket.clone(), file);
+        let connection = connection_on(&socket, &limits).await;
         let io = tokio::io::join(io::Cursor::new(flood.clone()), SlowSink(writes.clone()));
         tokio::spawn(serve_as(is_http2, io, connection, service.clone()));
     }
