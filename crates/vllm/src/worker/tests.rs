@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
+use baton_protocol::FirstTokenLimit;
 use baton_protocol::{
     AttemptId, BlockHash, BodyDigest, Detach, Failure, Finish, Grant, NodeId, Prefill, Priority,
     RequestKey, Reserve, Run, Sampling, StreamId, Tenant, TokenId,
@@ -71,7 +72,11 @@ fn engine(streams_max: usize) -> Engine {
 }
 
 fn reserve(attempt: u8, tenant: u8) -> Call {
-    Call::Reserve(Reserve {
+    Call::Reserve(reservation(attempt, tenant))
+}
+
+fn reservation(attempt: u8, tenant: u8) -> Reserve {
+    Reserve {
         attempt: AttemptId(attempt.into()),
         priority: Priority::New,
         tenant: Tenant([tenant; 16]),
@@ -86,11 +91,15 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
         standing: None,
         class: None,
         weight: None,
-    })
+    }
 }
 
 fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
-    Call::Prefill(Prefill {
+    Call::Prefill(prompt_order(attempt, tenant, due_in_ms))
+}
+
+fn prompt_order(attempt: u8, tenant: u8, due_in_ms: u64) -> Prefill {
+    Prefill {
         attempt: AttemptId(attempt.into()),
         priority: Priority::New,
         tenant: Tenant([tenant; 16]),
@@ -110,7 +119,16 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         scores: None,
         attachments: None,
         grant: Grant::default(),
-    })
+    }
+}
+
+fn limit(due_in_ms: u64, may_overrun: bool) -> Option<FirstTokenLimit> {
+    Some(FirstTokenLimit { due_in: ms(due_in_ms), may_overrun, may_give_way: None, may_wait: None })
+}
+
+fn pull_of(attempt: u64, handle: &str, is_suspect: bool) -> Call {
+    let (attempt, prompt) = (AttemptId(attempt), vec![TokenId(0)]);
+    Call::Pull { attempt, prompt, log: Vec::new(), handle: handle.into(), is_suspect }
 }
 
 fn pull(attempt: u8, log: &[TokenId]) -> Call {
@@ -134,9 +152,19 @@ fn actions(worker: &mut Worker) -> Vec<Action> {
     worker.outbox.actions.drain(..).collect()
 }
 
+/// Whether it has sent such a reply since the last look.
+fn has_replied(worker: &mut Worker, is_it: impl Fn(&Reply) -> bool) -> bool {
+    actions(worker).iter().any(|it| matches!(it, Action::Reply(_, reply) if is_it(reply)))
+}
+
+fn load(worker: &Worker) -> Load {
+    let Reply::Load(load) = worker.load() else { panic!("it is draining") };
+    load
+}
+
 fn is_admitted(worker: &mut Worker, call: Call) -> bool {
     worker.call(NOW, GATEWAY, call);
-    !actions(worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Refused { .. })))
+    !has_replied(worker, |it| matches!(it, Reply::Refused { .. }))
 }
 
 fn tenant_of_the_next_prompt(worker: &mut Worker) -> u8 {
@@ -175,12 +203,11 @@ fn a_stream_is_refused_while_other_adapters_have_all_of_the_engines_slots() {
     worker.decode.adapter_slots = 1;
     let admitted =
         [(1, Some(7)), (2, Some(8)), (3, Some(7)), (4, None)].map(|(attempt, adapter)| {
-            let mut call = reserve(attempt, 0);
-            let Call::Reserve(it) = &mut call else { unreachable!() };
+            let mut it = reservation(attempt, 0);
             let adapter = adapter.map(baton_protocol::AdapterDigest);
             it.sampling.attachments =
                 Some(Box::new(baton_protocol::Attachments { adapter, images: None }));
-            is_admitted(&mut worker, call)
+            is_admitted(&mut worker, Call::Reserve(it))
         });
     assert_eq!(admitted, [true, false, true, true]);
 }
@@ -227,14 +254,9 @@ fn a_token_costs_no_more_in_a_large_batch() {
             Worker::new(Stages::fixed(Role::Decode), Some(ItlObjective(Duration::from_secs(600))));
         worker.engine_found(Engine { pool_tokens: 1 << 30, ..engine(4096) });
         for attempt in (1..=streams).map(AttemptId) {
-            let Call::Reserve(usual) = reserve(0, 0) else { unreachable!() };
-            assert!(is_admitted(&mut worker, Call::Reserve(Reserve { attempt, ..usual })));
-            let (prompt, log, handle) = (vec![TokenId(0)], Vec::new(), "{}".into());
-            worker.call(
-                NOW,
-                GATEWAY,
-                Call::Pull { attempt, prompt, log, handle, is_suspect: false },
-            );
+            let order = Reserve { attempt, ..reservation(0, 0) };
+            assert!(is_admitted(&mut worker, Call::Reserve(order)));
+            worker.call(NOW, GATEWAY, pull_of(attempt.0, "{}", false));
         }
         let step = |number: u64| {
             let (began, token) = (Instant::now(), Event::Tokens(vec![TokenId(7)], None));
@@ -355,12 +377,8 @@ fn an_orphan_ends_only_for_a_stream_that_goes_on_with_its_answer() {
     for (tokens, goes_on) in [(1, true), (2, false)] {
         let mut worker = streaming();
         worker.hang_up(NOW, GATEWAY);
-        let Call::Reserve(retry) = reserve(1, 0) else { unreachable!() };
-        worker.call(
-            NOW,
-            OTHER_GATEWAY,
-            Call::Reserve(Reserve { tokens, stream: StreamId(2), ..retry }),
-        );
+        let retry = Reserve { tokens, stream: StreamId(2), ..reservation(1, 0) };
+        worker.call(NOW, OTHER_GATEWAY, Call::Reserve(retry));
         assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), goes_on));
     }
 }
@@ -372,10 +390,7 @@ fn admission_counts_the_blocks_of_every_group() {
             (Footprint { full, windows, windows_max, fixed }, Cost::default());
         let mut worker = Worker::new(Stages::fixed(Role::Decode), Some(ItlObjective(ms(125))));
         worker.engine_found(Engine { footprint, step_cost, ..engine(256) });
-        let long = |attempt| match reserve(attempt, 0) {
-            Call::Reserve(it) => Call::Reserve(Reserve { tokens: 499, max_tokens: 1, ..it }),
-            _ => unreachable!(),
-        };
+        let long = |it| Call::Reserve(Reserve { tokens: 499, max_tokens: 1, ..reservation(it, 0) });
         (0..99).filter(|&it| is_admitted(&mut worker, long(it))).count()
     };
     // Of 1,000 blocks, an eighth is spare. A stream has 50 in each group that keeps them all.

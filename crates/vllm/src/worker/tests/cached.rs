@@ -7,7 +7,7 @@ const SALT: &str = "";
 
 /// Its first `shared` tokens are the same in every prompt, and ten more are its own.
 fn order(attempt: u8, tenant: u8, salt: &str, shared: usize) -> Prefill {
-    let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
+    let usual = prompt_order(attempt, tenant, 3000);
     let tokens = [vec![TokenId(0); shared], vec![TokenId(attempt.into()); 10]].concat();
     let mut blocks = Vec::from_iter(BlockHash::root(usual.tenant, salt).chain(&tokens));
     // The bench finds a tenant's cache by this.
@@ -59,17 +59,11 @@ fn prompts_that_share_a_cached_prefix_are_all_admitted() {
 
 /// Choices 0 to 7 of one request, whose prompt is too long for eight passes to be admitted.
 fn eight_choices() -> Bench {
-    let (mut bench, Call::Prefill(first)) = (Bench::new(), prompt(0, 0, 3000)) else {
-        unreachable!()
-    };
+    let mut bench = Bench::new();
     for choice in 0..8 {
         let (attempt, tokens) = (AttemptId(choice.into()), vec![TokenId(0); 1600]);
-        assert!(bench.order(Prefill {
-            attempt,
-            tokens,
-            choice: (choice > 0).then_some(choice),
-            ..first.clone()
-        }));
+        let choice = (choice > 0).then_some(choice);
+        assert!(bench.order(Prefill { attempt, tokens, choice, ..prompt_order(0, 0, 3000) }));
     }
     bench
 }

@@ -1,6 +1,6 @@
 //! Batch work on vLLM gives way to interactive work.
 
-use baton_protocol::{Class, FirstTokenLimit};
+use baton_protocol::Class;
 
 use super::shares::{begin, is_said_alive, paused_for, stream};
 use super::*;
@@ -12,11 +12,6 @@ fn batch(call: Call) -> Call {
         Call::Prefill(it) => Call::Prefill(Prefill { class, ..it }),
         _ => unreachable!(),
     }
-}
-
-fn load(worker: &Worker) -> Load {
-    let Reply::Load(load) = worker.load() else { unreachable!() };
-    load
 }
 
 #[test]
@@ -100,14 +95,8 @@ fn a_pause_makes_vllm_look_neither_quicker_nor_slower() {
 }
 
 fn long_prompt(attempt: u8, due_in_ms: u64) -> Call {
-    let Call::Prefill(usual) = prompt(attempt, attempt, due_in_ms) else { unreachable!() };
-    let limit = Some(FirstTokenLimit {
-        due_in: ms(4500),
-        may_overrun: true,
-        may_give_way: None,
-        may_wait: None,
-    });
-    Call::Prefill(Prefill { tokens: vec![TokenId(0); 8000], limit, ..usual })
+    let (tokens, limit) = (vec![TokenId(0); 8000], limit(4500, true));
+    Call::Prefill(Prefill { tokens, limit, ..prompt_order(attempt, attempt, due_in_ms) })
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Both stages on one engine.
 
-use baton_protocol::{BLOCK_TOKENS, Class, FirstTokenLimit};
+use baton_protocol::{BLOCK_TOKENS, Class};
 
 use super::*;
 
@@ -135,24 +135,18 @@ impl Bench {
         let is_it = |it: &Reply| matches!(it, Reply::Failed { attempt, failure: Failure::Preempted } if *attempt == wanted);
         self.replies.iter().any(is_it)
     }
-
-    fn load(&self) -> Load {
-        let Reply::Load(load) = self.worker.load() else { panic!("it is draining") };
-        load
-    }
 }
 
 /// A prompt that shares no block with another.
 fn order(attempt: u8, tokens: usize, due_in_ms: u64) -> Prefill {
-    let Call::Prefill(usual) = prompt(attempt, 0, due_in_ms) else { unreachable!() };
     let blocks = (0..tokens.div_ceil(BLOCK_TOKENS))
         .map(|it| BlockHash(((it << 8) as u128 + u128::from(attempt)).to_le_bytes()));
-    Prefill { tokens: vec![TokenId(0); tokens], blocks: blocks.collect(), ..usual }
+    let (tokens, blocks) = (vec![TokenId(0); tokens], blocks.collect());
+    Prefill { tokens, blocks, ..prompt_order(attempt, 0, due_in_ms) }
 }
 
 fn long_stream(attempt: u8, tokens: u32) -> Call {
-    let Call::Reserve(usual) = reserve(attempt, 0) else { unreachable!() };
-    Call::Reserve(Reserve { tokens, ..usual })
+    Call::Reserve(Reserve { tokens, ..reservation(attempt, 0) })
 }
 
 fn mean(steps: &[Duration]) -> Duration {
@@ -200,7 +194,7 @@ fn steps_that_overrun_are_made_up_for_and_are_not_blamed_on_the_streams() {
     bench.token_time = ms(3);
     let steps = bench.compute(order(9, 1000, 20_000));
     assert!(mean(&steps) <= OBJECTIVE, "{steps:?}");
-    assert!(bench.load().step_time < ms(65));
+    assert!(load(&bench.worker).step_time < ms(65));
 }
 
 #[test]
@@ -209,7 +203,7 @@ fn a_lender_forecasts_and_reports_the_pace_that_it_has() {
     assert_eq!(bench.refusal(Call::Prefill(order(8, 1000, 1500))), Some(Refusal::NoTime));
     assert_eq!(Bench::new(Role::Decode).refusal(Call::Prefill(order(8, 1000, 1500))), None);
     assert_eq!(bench.refusal(Call::Prefill(order(9, 1000, 2500))), None);
-    let Load { queue_time, streams, .. } = bench.load();
+    let Load { queue_time, streams, .. } = load(&bench.worker);
     let took = bench.steps_until_staged().iter().sum::<Duration>();
     assert!(streams == 2 && (took..took * 5 / 4).contains(&queue_time), "{queue_time:?}, {took:?}");
 }
@@ -240,16 +234,8 @@ fn streams_that_join_a_lender_make_its_prompt_late_by_little_more_than_a_second(
 fn no_new_stream_is_taken_while_a_prompt_needs_over_half_of_the_time() {
     for (limit_ms, refusal) in [(3000, Some(Refusal::Busy)), (5000, None)] {
         let mut bench = Bench::new(Role::Prefill);
-        let limit = FirstTokenLimit {
-            due_in: ms(limit_ms),
-            may_overrun: false,
-            may_give_way: None,
-            may_wait: None,
-        };
-        assert_eq!(
-            bench.refusal(Call::Prefill(Prefill { limit: Some(limit), ..order(9, 2000, 2500) })),
-            None
-        );
+        let order = Prefill { limit: limit(limit_ms, false), ..order(9, 2000, 2500) };
+        assert_eq!(bench.refusal(Call::Prefill(order)), None);
         assert_eq!(bench.refusal(reserve(1, 0)), refusal);
     }
 }
@@ -257,8 +243,7 @@ fn no_new_stream_is_taken_while_a_prompt_needs_over_half_of_the_time() {
 #[test]
 fn an_interactive_prompt_does_not_keep_to_the_objective_of_batch_streams() {
     let mut bench = Bench::new(Role::Decode);
-    let Call::Reserve(usual) = reserve(1, 0) else { unreachable!() };
-    bench.begin(1, Call::Reserve(Reserve { class: Some(Class::Batch), ..usual }));
+    bench.begin(1, Call::Reserve(Reserve { class: Some(Class::Batch), ..reservation(1, 0) }));
     bench.step();
     assert!(bench.compute(order(9, 1000, 1200)).len() <= 6);
 }
@@ -303,7 +288,7 @@ fn an_engine_that_makes_tokens_has_not_hung_though_a_prompt_gets_nowhere() {
 #[test]
 fn a_batch_stream_gives_its_blocks_to_an_interactive_prompt_only() {
     let mut bench = Bench::new(Role::Decode);
-    let Call::Reserve(usual) = long_stream(1, 6000) else { unreachable!() };
+    let usual = Reserve { tokens: 6000, ..reservation(1, 0) };
     bench.begin(1, Call::Reserve(Reserve { class: Some(Class::Batch), ..usual }));
     bench.step();
     let batch = Prefill { class: Some(Class::Batch), ..order(8, 4000, 20_000) };
@@ -317,8 +302,7 @@ fn the_last_workers_prompt_has_the_blocks_that_its_stream_was_given() {
     let mut bench = Bench::new(Role::Decode);
     (0..4).for_each(|it| bench.begin(it, long_stream(it, 2000)));
     bench.step();
-    let Call::Reserve(usual) = reserve(9, 1) else { unreachable!() };
-    assert_eq!(bench.refusal(Call::Reserve(Reserve { tokens: 3000, ..usual })), None);
+    assert_eq!(bench.refusal(Call::Reserve(Reserve { tokens: 3000, ..reservation(9, 1) })), None);
     assert_eq!(bench.refusal(Call::Prefill(order(8, 3000, 20_000))), Some(Refusal::NoRoom));
     assert_eq!(bench.refusal(Call::Prefill(order(9, 3000, 20_000))), None);
     assert!(bench.streams.len() == 3 && (0..4).any(|it| bench.has_preempted(it)));
@@ -334,9 +318,7 @@ fn a_suspect_begins_beside_no_request_of_the_other_stage() {
     assert_eq!([suspect(), reserve(2, 0)].map(|it| bench.refusal(it)), [None, Some(Refusal::Busy)]);
     bench.steps_until_staged();
 
-    let Call::Pull { attempt, prompt, log, handle, .. } = pull(2, &[]) else { unreachable!() };
-    let pull = Call::Pull { attempt, prompt, log, handle, is_suspect: true };
-    let calls = [Call::Prefill(order(8, 100, 9000)), reserve(2, 0), pull];
+    let calls = [Call::Prefill(order(8, 100, 9000)), reserve(2, 0), pull_of(2, "{}", true)];
     assert_eq!(calls.map(|it| bench.refusal(it)), [None; 3]);
     assert_eq!(
         (bench.refusal(Call::Prefill(order(7, 100, 9000))), bench.streams.len()),
@@ -357,7 +339,7 @@ fn an_engine_that_computes_only_whole_blocks_is_lent_only_some_steps() {
 
 #[test]
 fn a_worker_whose_steps_are_still_quick_counts_the_streams_that_slower_ones_would_keep() {
-    let share = Bench::streaming(2).load().decode_share;
+    let share = load(&Bench::streaming(2).worker).decode_share;
     assert!(
         (0.45..0.5).contains(&share),
         "two of eight streams, at half of the objective: {share}"

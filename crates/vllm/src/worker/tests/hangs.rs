@@ -6,7 +6,11 @@ use super::*;
 /// Ticks through those times, and returns whether any request was blamed.
 fn blames(worker: &mut Worker, from_ms: u64, to_ms: u64) -> bool {
     (from_ms..to_ms).step_by(100).for_each(|at| worker.tick(ms(at)));
-    actions(worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Harmed(_))))
+    has_replied(worker, |it| matches!(it, Reply::Harmed(_)))
+}
+
+fn clears(worker: &mut Worker) -> bool {
+    has_replied(worker, |it| matches!(it, Reply::Cleared(..)))
 }
 
 fn greeted(mut worker: Worker) -> Worker {
@@ -30,18 +34,13 @@ fn vllm_has_time_to_compute_a_paused_stream_again() {
 
 #[test]
 fn an_engine_has_time_to_encode_images() {
-    let (mut worker, mut call) = (greeted(worker(Role::Prefill)), prompt(1, 0, 1000));
-    let Call::Prefill(order) = &mut call else { unreachable!() };
+    let (mut worker, mut order) = (greeted(worker(Role::Prefill)), prompt_order(1, 0, 1000));
     let images = Some("[]".into());
     order.attachments = Some(Box::new(baton_protocol::Attachments { adapter: None, images }));
-    assert!(is_admitted(&mut worker, call));
+    assert!(is_admitted(&mut worker, Call::Prefill(order)));
     assert!(!blames(&mut worker, 0, 29_000));
     worker.tick(ms(29_000));
-    assert!(
-        actions(&mut worker)
-            .iter()
-            .any(|it| matches!(it, Action::Reply(_, Reply::Progress { .. })))
-    );
+    assert!(has_replied(&mut worker, |it| matches!(it, Reply::Progress { .. })));
     assert!(blames(&mut worker, 29_100, 35_000));
 }
 
@@ -70,7 +69,7 @@ fn a_slow_fetch_keeps_its_stream_waiting_and_excuses_no_hang() {
     let mut is_alive = |at, fetches| {
         worker.handle_progress(ms(at), 0, Progress { copies: 0, fetches });
         worker.tick(ms(at));
-        actions(&mut worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Progress { .. })))
+        has_replied(&mut worker, |it| matches!(it, Reply::Progress { .. }))
     };
     assert!(is_alive(9000, 1) && !is_alive(12_000, 1));
     let mut blames_at = |second: u64| {
@@ -87,8 +86,7 @@ fn nobody_stays_blamed_once_vllm_has_spoken_again() {
     for mut worker in [greeted(streaming()), prefill] {
         assert!(blames(&mut worker, 0, 5000));
         worker.handle(ms(5000), Job(2), Event::Tokens(vec![TokenId(7)], None));
-        let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
-        assert!(actions(&mut worker).iter().any(is_cleared));
+        assert!(clears(&mut worker));
     }
 }
 
@@ -102,8 +100,7 @@ fn nobody_stays_blamed_by_a_vllm_that_was_only_paused_for_long() {
             worker.engine_is_another();
         }
         worker.engine_found(engine(8));
-        let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
-        assert_eq!(actions(&mut worker).iter().any(is_cleared), has_lived);
+        assert_eq!(clears(&mut worker), has_lived);
     }
 }
 
@@ -114,8 +111,7 @@ fn a_request_that_was_in_two_long_pauses_in_a_row_stays_blamed() {
         assert!(is_admitted(&mut worker, prompt(attempt, 0, 1000)));
         worker.engine_died(NOW);
         worker.engine_found(engine(8));
-        let is_cleared = |it: &Action| matches!(it, Action::Reply(_, Reply::Cleared(..)));
-        assert_eq!(actions(&mut worker).iter().any(is_cleared), is_pardoned);
+        assert_eq!(clears(&mut worker), is_pardoned);
     }
 }
 
@@ -124,14 +120,8 @@ fn a_request_that_was_in_two_long_pauses_in_a_row_stays_blamed() {
 fn a_prompt_that_would_be_failed_is_refused_until_vllm_proves_quicker() {
     let (mut worker, mut now) = (worker(Role::Prefill), NOW);
     let refusals = (1..=20).position(|attempt| {
-        let Call::Prefill(usual) = prompt(attempt, 0, 50) else { unreachable!() };
-        let limit = Some(baton_protocol::FirstTokenLimit {
-            due_in: ms(60),
-            may_overrun: false,
-            may_give_way: None,
-            may_wait: None,
-        });
-        worker.call(now, GATEWAY, Call::Prefill(Prefill { limit, ..usual }));
+        let limit = limit(60, false);
+        worker.call(now, GATEWAY, Call::Prefill(Prefill { limit, ..prompt_order(attempt, 0, 50) }));
         let mut is_admitted = false;
         while let Some(action) = worker.outbox.actions.pop_front() {
             is_admitted |= matches!(action, Action::Reply(_, Reply::Accepted { .. }));

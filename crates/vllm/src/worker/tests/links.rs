@@ -7,10 +7,9 @@ use super::*;
 /// A prompt has ten pages, and is due in 900 ms.
 fn behind_a_link(page_ms: u64, pages_left: &[(u64, usize)], worker: &mut Worker) {
     let pages_left = pages_left.iter().map(|&(job, pages)| (Promise(job), pages)).collect();
-    worker.handle_link_load(
-        NOW,
-        LinkLoad { page_time: ms(page_ms), utilisation: 0.5, pages_left, ..LinkLoad::default() },
-    );
+    let link =
+        LinkLoad { page_time: ms(page_ms), utilisation: 0.5, pages_left, ..LinkLoad::default() };
+    worker.handle_link_load(NOW, link);
 }
 
 /// Each job's promise has its number.
@@ -20,11 +19,6 @@ fn stage(worker: &mut Worker, job: u64) {
     for event in [staging, Event::Staged { cached_tokens: 0, handle }] {
         worker.handle(NOW, Job(job), event);
     }
-}
-
-fn load(worker: &Worker) -> Load {
-    let Reply::Load(load) = worker.load() else { unreachable!() };
-    load
 }
 
 #[test]
@@ -73,9 +67,7 @@ fn a_prompt_that_has_begun_can_be_pulled_and_its_pages_have_its_deadline() {
 #[test]
 fn a_prompt_that_another_worker_keeps_is_spare_only_once_its_pages_have_left() {
     for (asked, is_spare) in [(&[(1, 4)][..], true), (&[], false)] {
-        let (mut worker, Call::Prefill(usual)) = (worker(Role::Prefill), prompt(1, 1, 900)) else {
-            unreachable!()
-        };
+        let (mut worker, usual) = (worker(Role::Prefill), prompt_order(1, 1, 900));
         worker.call(NOW, GATEWAY, Call::Prefill(Prefill { is_spare: Some(true), ..usual }));
         stage(&mut worker, 1);
         let mut is_told = |pages_left| {

@@ -10,8 +10,8 @@ fn awaiting_orders() -> Worker {
 }
 
 fn sized(attempt: u8, tokens: usize, due_in_ms: u64) -> Call {
-    let Call::Prefill(usual) = prompt(attempt, 0, due_in_ms) else { unreachable!() };
-    Call::Prefill(Prefill { tokens: vec![TokenId(0); tokens], ..usual })
+    let tokens = vec![TokenId(0); tokens];
+    Call::Prefill(Prefill { tokens, ..prompt_order(attempt, 0, due_in_ms) })
 }
 
 fn staged() -> Event {

@@ -116,9 +116,7 @@ fn a_stream_that_has_been_given_an_early_pulls_room_does_not_wait_for_its_prefil
 fn a_suspect_begins_beside_no_early_pull() {
     let mut worker = pulling(256);
     assert!((2..=3).all(|it| is_admitted(&mut worker, stream(it, it, 1, 1))));
-    let (attempt, prompt, log, handle) = (AttemptId(2), vec![TokenId(0)], Vec::new(), "own".into());
-    let suspect = Call::Pull { attempt, prompt, log, handle, is_suspect: true };
-    assert_eq!(after(&mut worker, suspect), ["stop 1", "start 2 from own"]);
+    assert_eq!(after(&mut worker, pull_of(2, "own", true)), ["stop 1", "start 2 from own"]);
     assert!(after(&mut worker, early(3)).is_empty());
 }
 

@@ -4,9 +4,8 @@ use super::*;
 
 /// `start` and `max_tokens` are in hundredths of the pool.
 pub(super) fn stream(attempt: u8, tenant: u8, start: u32, max_tokens: u32) -> Call {
-    let Call::Reserve(usual) = reserve(attempt, tenant) else { unreachable!() };
     let [tokens, max_tokens] = [start, max_tokens].map(|it| it * POOL_TOKENS / 100);
-    Call::Reserve(Reserve { tokens, max_tokens, ..usual })
+    Call::Reserve(Reserve { tokens, max_tokens, ..reservation(attempt, tenant) })
 }
 
 /// Streams are begun in the order of their numbers, so each is the job of that number.
@@ -229,9 +228,7 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
     for attempt in 1..=6 {
         let is_suspect = attempt < 6;
         assert!(is_admitted(&mut worker, stream(attempt, is_suspect.into(), 1, 1)));
-        let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-        let pull = Call::Pull { attempt, prompt, log: Vec::new(), handle: "{}".into(), is_suspect };
-        worker.call(NOW, GATEWAY, pull);
+        worker.call(NOW, GATEWAY, pull_of(attempt.into(), "{}", is_suspect));
     }
     actions(&mut worker);
     worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
@@ -279,8 +276,8 @@ impl Bench {
     }
 
     fn ask(&mut self, attempt: u8, tenant: u8, tokens: usize) -> bool {
-        let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
-        self.order(Prefill { tokens: vec![TokenId(0); tokens], ..usual })
+        let tokens = vec![TokenId(0); tokens];
+        self.order(Prefill { tokens, ..prompt_order(attempt, tenant, 3000) })
     }
 
     pub(super) fn order(&mut self, order: Prefill) -> bool {
@@ -434,8 +431,7 @@ fn tokens_of_a_stream_that_is_about_to_be_paused_time_no_step() {
     for at in [10, 20] {
         worker.handle(ms(at), Job(1), Event::Tokens(vec![TokenId(7)], None));
     }
-    let Reply::Load(load) = worker.load() else { unreachable!() };
-    assert_eq!(load.stream_time, ms(10));
+    assert_eq!(load(&worker).stream_time, ms(10));
 }
 
 #[test]
@@ -458,11 +454,7 @@ fn a_cached_prefix_that_streams_share_is_counted_once_whichever_leaves() {
 #[test]
 fn an_idle_engine_reports_the_shortest_step_however_slow_it_was_measured_to_be() {
     let mut worker = worker(Role::Decode);
-    let step_time = |worker: &Worker| match worker.load() {
-        Reply::Load(load) => load.step_time,
-        _ => unreachable!(),
-    };
-    assert_eq!(step_time(&worker), Duration::ZERO);
+    assert_eq!(load(&worker).step_time, Duration::ZERO);
     assert!(is_admitted(&mut worker, reserve(1, 0)));
-    assert_eq!(step_time(&worker), ms(50));
+    assert_eq!(load(&worker).step_time, ms(50));
 }

@@ -25,9 +25,9 @@ fn conversation(tenant: u8, length: usize) -> (Vec<TokenId>, Vec<BlockHash>) {
 }
 
 fn grant_of(decode: &mut Worker, attempt: u8, tenant: u8, length: usize) -> Grant {
-    let Call::Reserve(usual) = reserve(attempt, tenant) else { unreachable!() };
     let (tokens, blocks) = (length as u32, conversation(tenant, length).1);
-    decode.call(NOW, GATEWAY, Call::Reserve(Reserve { tokens, blocks, ..usual }));
+    let order = Reserve { tokens, blocks, ..reservation(attempt, tenant) };
+    decode.call(NOW, GATEWAY, Call::Reserve(order));
     let granted = actions(decode).into_iter().find_map(|action| match action {
         Action::Reply(_, Reply::Granted { grant, .. }) => Some(grant),
         _ => None,
@@ -57,9 +57,8 @@ fn a_decode_offers_a_conversation_and_its_answer_to_that_tenant_alone() {
 fn a_prefill_with_a_tier_counts_on_and_asks_for_what_the_decode_holds() {
     for has_tier in [true, false] {
         let grant = grant_of(&mut decode_after_a_turn(20_000), 2, 0, 2200);
-        let Call::Prefill(usual) = prompt(2, 0, 30_000) else { unreachable!() };
         let ((tokens, blocks), may_fetch_from) = (conversation(0, 2200), Some(NodeId(1)));
-        let order = Prefill { tokens, blocks, grant, may_fetch_from, ..usual };
+        let order = Prefill { tokens, blocks, grant, may_fetch_from, ..prompt_order(2, 0, 30_000) };
         let mut prefill = with_a_tier(Role::Prefill, 20_000 * u64::from(has_tier));
         prefill.call(NOW, GATEWAY, Call::Prefill(order));
         let (mut cached, mut asked) = (None, None);
@@ -83,13 +82,12 @@ fn a_prefix_is_not_fetched_over_a_way_that_is_slower_than_computing_it() {
     for (link_ms, way_ms, is_fetched) in [(30, None, true), (34, None, false), (1, Some(34), false)]
     {
         let grant = grant_of(&mut decode_after_a_turn(20_000), 2, 0, 2200);
-        let Call::Prefill(usual) = prompt(2, 0, 30_000) else { unreachable!() };
         let ((tokens, blocks), may_fetch_from) = (conversation(0, 2200), Some(NodeId(1)));
         let mut prefill = with_a_tier(Role::Prefill, 20_000);
         let slow_paths = way_ms.into_iter().map(|it| ("nic".into(), (ms(it), 0))).collect();
         let link = LinkLoad { page_time: ms(link_ms), slow_paths, ..LinkLoad::default() };
         prefill.handle_link_load(NOW, link);
-        let order = Prefill { tokens, blocks, grant, may_fetch_from, ..usual };
+        let order = Prefill { tokens, blocks, grant, may_fetch_from, ..prompt_order(2, 0, 30_000) };
         prefill.call(NOW, GATEWAY, Call::Prefill(order));
         let asks = actions(&mut prefill).into_iter().find_map(|action| match action {
             Action::Order(Order::Start(_, Request::Prefill { holder, .. })) => {
