@@ -32,6 +32,7 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--start-at", type=int, required=True, metavar="UNIX_TIME")
     run.add_argument("--skip", type=int, default=0, help="the seconds of the agents' trace that were already sent")
     run.add_argument("--duration", type=int, help="end early, after so many seconds")
+    run.add_argument("--drain", type=int, help="the seconds that open streams then have. Default: the run's own")
     run.add_argument("--zone", help="the zone that is lost. Default: the first")
     report = verbs.add_parser("report", help="merge every host's chat.bench, or every agents.bench")
     report.add_argument("run", choices=RUNS)
@@ -43,8 +44,8 @@ def arguments() -> argparse.Namespace:
 
 def take_part(nodes: Nodes, args: argparse.Namespace) -> int:
     run, host = RUNS[args.run], nodes.host
-    duration = args.duration or run.duration
-    clients = Clients(nodes, args.seed, args.start_at, args.skip, run.drain, calls_next_release=args.run == "every-day")
+    duration, drain = args.duration or run.duration, args.drain or run.drain
+    clients = Clients(nodes, args.seed, args.start_at, args.skip, drain, calls_next_release=args.run == "every-day")
     generators = []
     if host.kind not in (Kind.ETCD, Kind.TABLE):
         more = run.chat_flags + (clients.as_much_chat_again(*run.doubled) if run.doubled else [])
@@ -66,7 +67,7 @@ def take_part(nodes: Nodes, args: argparse.Namespace) -> int:
             step()
             print(f"{step.__name__} from {at:.0f} s to {time.time() - args.start_at:.0f} s", flush=True)
         # The last samples show the pools once the clients have gone.
-        time.sleep(max(0, args.start_at + duration + run.drain + 6 - time.time()))
+        time.sleep(max(0, args.start_at + duration + drain + 6 - time.time()))
         failed = [generator.wait() for generator in generators]
         return int(any(failed))
     finally:
