@@ -7,6 +7,7 @@ use std::time::Duration;
 use baton_protocol::{FirstTokenLimit, Priority, QUEUE_WAIT_MAX};
 
 use super::deadlines::{FIRST_TOKEN_LIMIT, REFUSE_AFTER};
+use super::earlier_streams::Parked;
 use super::{Context, Fill, Request, State, Transfer};
 use crate::{Error, LinkId};
 
@@ -157,6 +158,9 @@ impl Request {
         let is_on_its_way = match self.state {
             State::Filling(_, Fill::Accepted | Fill::Staged) => faults == 0 || is_progressing,
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
+            // Only its decode's answer, or its silence, will show whether a fault ended that stream.
+            State::Adopting(_) => true,
+            State::Queued if self.details.earlier.parked() == Some(Parked::Hinted) => true,
             _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
         };
         let fails_at = self.details.deadlines.fails_at(context.objective);

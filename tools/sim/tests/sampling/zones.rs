@@ -162,6 +162,20 @@ fn an_answer_outlives_its_zone_though_links_between_gateways_were_reset() {
 }
 
 #[test]
+fn a_lost_stream_is_not_refused_however_long_its_resume_waited_to_be_parsed() {
+    for tenths in 0..25 {
+        let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
+        let mut start = fleet.read(client, 0);
+        fleet.while_the_zone_is_frozen(|fleet| {
+            fleet.run(2 * STEP);
+            start.chat.waited = tenths * SECOND / 10;
+            let resume = fleet.resume(OTHERS[0], &start);
+            assert_eq!(fleet.read(resume, start.tokens.len() + 10).ending, None, "{tenths}");
+        });
+    }
+}
+
+#[test]
 fn a_resume_whose_first_token_waits_for_the_table_is_answered_within_five_seconds() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.vllm(DECODE).is_hung = true;
