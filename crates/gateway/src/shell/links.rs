@@ -30,10 +30,11 @@ pub(super) async fn run_worker_link(
                 });
             };
             let error = pump.run(connection, deliver).await;
-            if error.kind() == io::ErrorKind::InvalidData {
-                tracing::warn!(%address, %error, "link dropped");
-            } else {
-                tracing::info!(%address, %error, "link lost");
+            match error.kind() {
+                io::ErrorKind::InvalidData => tracing::warn!(%address, %error, "link dropped"),
+                // This gateway closed it, as it does every link that it dialled for one prompt.
+                io::ErrorKind::ConnectionAborted => tracing::debug!(%address, "link closed"),
+                _ => tracing::info!(%address, %error, "link lost"),
             }
             error
         }
