@@ -30,7 +30,8 @@ impl Router {
         };
         let rank = |it: &&Link<Worker>| {
             let Worker { offered_cache_at, welcomed_at, .. } = it.node;
-            (it.member.zone != leaver.member.zone, offered_cache_at, Reverse(welcomed_at))
+            let started_at = (self.listed_at.get(&it.id.node), welcomed_at);
+            (it.member.zone != leaver.member.zone, offered_cache_at, Reverse(started_at))
         };
         let successor = self.links.iter().filter(is_able).min_by_key(rank).map(|it| it.id.node);
         let Some(Link { id, node, .. }) = successor.and_then(|it| self.links.get_mut(it)) else {

@@ -27,13 +27,17 @@ impl<'a> Lineup<'a> {
         is_in_grid: bool,
         member: impl Fn(&NodeId) -> Option<&'a Link<Worker>>,
     ) -> Self {
-        let (decodes, mut order): (Vec<_>, Vec<_>) =
+        // A grid's order changes whenever a worker comes or goes, and that must move no streams.
+        let is_spare = |it: &Link<Worker>| is_in_grid && it.node.load.reported.streams == 0;
+        let (mut decodes, mut order): (Vec<_>, Vec<_>) =
             grid.decodes.iter().filter_map(&member).partition(|it| it.is_elastic());
+        decodes.sort_by_key(|it| is_spare(it));
         let (prefills, fixed_prefills): (Vec<_>, Vec<_>) =
             grid.own_prefills.iter().filter_map(&member).partition(|it| it.is_elastic());
         let columns = grid.columns.iter().map(|column| column.iter().filter_map(&member));
         let unstaffed = columns.filter(|column| column.clone().all(Link::is_elastic));
-        let firsts = unstaffed.filter_map(|column| column.min_by_key(|it| it.node.is_held_up));
+        let firsts = unstaffed
+            .filter_map(|column| column.min_by_key(|it| (it.node.is_held_up, is_spare(it))));
         let (firsts, fixed_decodes) = (Vec::from_iter(firsts), order.len());
         order.extend(&firsts);
         let always_decoding = order.len();

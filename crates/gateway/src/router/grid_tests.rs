@@ -1,0 +1,122 @@
+//! A gateway's rows of a grid shift whenever workers come or go.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_protocol::{CacheOffer, Call, Load, Member, NodeId, Reply, Role, TtftObjective};
+
+use super::Router;
+use super::tests::welcome;
+use super::worker::WorkerLink;
+use crate::{Action, LinkId};
+
+struct Grid {
+    router: Router,
+    members: Vec<Member>,
+    now: Duration,
+    /// The workers that have streams.
+    decoding: BTreeSet<NodeId>,
+    calls: Vec<(LinkId, Call)>,
+}
+
+impl Grid {
+    /// Prompts queue, and three fifths of the decode workers are full.
+    fn packed() -> Self {
+        let named = |role: Role, count| {
+            (0..count).map(move |it| Member::new(format!("{role:?}{it}"), role, ""))
+        };
+        let members = [(Role::Gateway, 8), (Role::Prefill, 30), (Role::Decode, 200)];
+        let members = Vec::from_iter(members.into_iter().flat_map(|(role, it)| named(role, it)));
+        let router = Router::new(&members[0], NodeId(1), "model".into(), TtftObjective::default());
+        let (decoding, calls) = (BTreeSet::new(), Vec::new());
+        let mut grid = Self { router, members, now: Duration::ZERO, decoding, calls };
+        grid.relist(|_| ());
+        let decodes = &grid.router.neighbourhood.decodes;
+        grid.decoding = decodes[..decodes.len() * 3 / 5].iter().copied().collect();
+        (0..4).for_each(|_| grid.relist(|_| ()));
+        grid
+    }
+
+    /// A second passes with the new list.
+    fn relist(&mut self, change: impl FnOnce(&mut Vec<Member>)) {
+        change(&mut self.members);
+        self.router.handle_members(self.now, &self.members);
+        for _ in 0..10 {
+            self.now += Duration::from_millis(100);
+            self.router.tick(self.now);
+            self.take_actions();
+            for link in Vec::from_iter(self.router.links.iter().map(|it| it.id)) {
+                let load = match self.decoding.contains(&link.node) {
+                    true => Load { streams: 100, decode_share: 0.9, ..Load::default() },
+                    false => Load { queue_time: Duration::from_millis(280), ..Load::default() },
+                };
+                let load = Load { free_tokens: 100_000, prefill_share: 0.9, ..load };
+                self.router.handle_reply(self.now, link, &Reply::Load(load));
+            }
+        }
+    }
+
+    fn take_actions(&mut self) {
+        for action in Vec::from_iter(self.router.poll_actions()) {
+            match action {
+                Action::Dial(link, _) => {
+                    self.router.handle_link_up(self.now, link);
+                    self.router.handle_reply(self.now, link, &welcome(false));
+                }
+                Action::Call(link, call) => self.calls.push((link, call)),
+                _ => {}
+            }
+        }
+    }
+
+    fn remove_all_but(&mut self, kept: &[NodeId], one_in: u64) {
+        let stays = |it: &Member| !it.id().0.is_multiple_of(one_in) || kept.contains(&it.id());
+        self.relist(|members| members.retain(|it| it.role != Role::Decode || stays(it)));
+    }
+
+    fn successor_of(&mut self, leaver: LinkId, successor: Option<NodeId>) -> LinkId {
+        let offer = Box::new(CacheOffer { successor, ..CacheOffer::default() });
+        self.router.handle_reply(self.now, leaver, &Reply::OfferCache(offer));
+        self.take_actions();
+        self.calls.iter().rfind(|it| matches!(it.1, Call::TakeCache(_))).expect("one is asked").0
+    }
+
+    fn a_hub(&self) -> LinkId {
+        self.router.with_role(Role::Prefill).next().unwrap().id
+    }
+}
+
+#[test]
+fn workers_that_have_streams_go_on_decoding_when_the_rows_shift() {
+    let mut grid = Grid::packed();
+    assert!(grid.router.with_role(Role::Decode).any(|it| it.stage() == Role::Prefill));
+    grid.remove_all_but(&[], 5);
+    let released =
+        grid.router.links.iter().filter(|it| it.takes_work() && it.stage() == Role::Prefill);
+    assert_eq!(released.filter(|it| grid.decoding.contains(&it.id.node)).count(), 0);
+}
+
+#[test]
+fn a_cache_goes_to_a_new_worker_and_not_to_one_that_is_only_new_to_the_rows() {
+    let mut grid = Grid::packed();
+    let new = Vec::from_iter((0..20).map(|it| Member::new(format!("new{it}"), Role::Decode, "")));
+    let ids = Vec::from_iter(new.iter().map(Member::id));
+    grid.relist(|members| members.extend(new));
+    grid.remove_all_but(&ids, 5);
+    assert!(ids.contains(&grid.successor_of(grid.a_hub(), None).node));
+}
+
+#[test]
+fn a_copy_is_reported_though_its_successor_has_left_the_rows() {
+    let mut grid = Grid::packed();
+    let (leaver, decode) = (grid.a_hub(), grid.router.neighbourhood.decodes[0]);
+    let successor = grid.successor_of(leaver, Some(decode));
+    let gateways = (0..200).map(|it| Member::new(format!("new{it}"), Role::Gateway, ""));
+    let me = grid.router.me;
+    grid.relist(|members| members.extend(gateways.filter(|it| it.id() < me)));
+    assert!(grid.router.neighbourhood.workers().all(|it| it != successor.node));
+    grid.router.handle_reply(grid.now, successor, &Reply::CacheCopied(true));
+    grid.take_actions();
+    let told = grid.calls.iter().rfind(|it| it.0 == leaver).map(|it| &it.1);
+    assert!(matches!(told, Some(&Call::HandedOver(Some(to))) if to == successor.node), "{told:?}");
+}
