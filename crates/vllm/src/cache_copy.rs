@@ -162,5 +162,5 @@ impl CacheCopy {
 
 /// A spare copy does not count: it is evicted first, and would not be handed on.
 fn has(name: BlockHash, cache: &Cache<impl Memory>, host: &HostTier) -> bool {
-    cache.find(name).is_some_and(|it| !cache.pool.is_spare(it)) || host.has(name)
+    cache.find(name).is_some_and(|it| !cache.pool.is_spare(it)) || host.keeps(name)
 }

@@ -1,8 +1,7 @@
 //! Pages on their way out to host memory.
 //!
 //! Every page that is published is saved, unless it is spare or host memory has its block already.
-//! One that waits has
-//! no pin, so the pool may evict it first, and then it is lost as if there were no tier.
+//! One that waits has no pin, so the pool may evict it first, and then it is lost as if there were no tier.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,7 +36,7 @@ impl Saves {
             outbox.counters.host_pages_saved += places.len() as u64;
             for ((&page, block), place) in pins.pages().iter().zip(blocks).zip(places) {
                 store.publish(place.page(), block);
-                store.set_copy(page, Some(place));
+                store.set_copy(page, Some(place), &cache.pool);
             }
             cache.pool.release(pins);
         }
@@ -62,7 +61,7 @@ impl Saves {
             if copy.is_none() {
                 self.waiting.push_back(page);
             }
-            store.set_copy(page, copy);
+            store.set_copy(page, copy, &cache.pool);
         }
         let excess = self.waiting.len().saturating_sub(cache.pool.size());
         outbox.counters.host_saves_missed += self.waiting.drain(..excess).len() as u64;

@@ -108,6 +108,15 @@ fn conversations_that_would_not_fit_twice_are_all_cached() {
 }
 
 #[test]
+fn streams_that_pass_through_a_decode_push_no_conversation_out_of_its_host_memory() {
+    let talk = Talk { conversations: 30, tokens: 40_000, apart_ms: 500 };
+    let mut scenario = elastic(2, 1, 3, 6000);
+    scenario.setup.host_pages = 30_000;
+    let scenario = scenario.turn(MODEST, talk, 0, 1000).turn(MODEST, talk, 1, 17_000);
+    assert_eq!(scenario.until(34_000).hits(talk), [0, 30]);
+}
+
+#[test]
 fn a_stale_hint_or_a_lost_directory_costs_only_a_pass() {
     let talk = Talk { conversations: 8, tokens: 40_000, apart_ms: 400 };
     let scenario = (0..3).fold(elastic(2, 2, 4, 30_000), |scenario, turn| {
