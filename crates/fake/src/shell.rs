@@ -62,32 +62,12 @@ pub fn start(options: Options) -> io::Result<(Driver<NodeShell>, Supervisor)> {
 }
 
 impl NodeShell {
-    fn poll_nic(&mut self, now: Duration) -> Vec<(Duration, verbs::Event)> {
-        self.devices.poll_nic(now, self.node.is_stepping())
-    }
-
     /// The NIC tells its own worker, so a dial that reaches another's proves nothing.
     fn dial_nic(&mut self, address: Arc<str>) {
         self.dials.retain(|_, dial| !dial.is_finished());
         self.dials
             .entry(address.clone())
             .or_insert_with(|| tokio::spawn(self.devices.greet(address)));
-    }
-
-    fn carry_out_all(&mut self, now: Duration) {
-        while let Some(action) = self.node.poll_action() {
-            match action {
-                Action::Transfer(action) => {
-                    let reply = |caller, reply: &_| self.callers.reply(caller, reply);
-                    if let Some(event) = self.devices.carry_out(action, reply) {
-                        self.node.handle(now, event);
-                    }
-                }
-                Action::Dial(peer) => self.peers.open(peer),
-                Action::Call(peer, call) => self.peers.call(&peer, &call, &mut self.callers),
-                Action::HangUp(peer) => self.peers.hang_up(&peer),
-            }
-        }
     }
 }
 
@@ -113,33 +93,43 @@ impl Host for NodeShell {
     fn handle(&mut self, now: Duration, event: Event) {
         self.node.handle(now, event);
     }
+
+    fn carry_out_all(&mut self, now: Duration) {
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Transfer(action) => {
+                    let reply = |caller, reply: &_| self.callers.reply(caller, reply);
+                    if let Some(event) = self.devices.carry_out(action, reply) {
+                        self.node.handle(now, event);
+                    }
+                }
+                Action::Dial(peer) => self.peers.open(peer),
+                Action::Call(peer, call) => self.peers.call(&peer, &call, &mut self.callers),
+                Action::HangUp(peer) => self.peers.hang_up(&peer),
+            }
+        }
+    }
+
+    fn will_poll_again(&self) -> bool {
+        self.node.is_stepping()
+    }
 }
 
 impl Shell for NodeShell {
     fn tick(&mut self, now: Duration) {
-        // Each at its own time, so that what arrived during the last step is in the next one.
-        for (at, event) in self.poll_nic(now) {
-            self.node.nic_event(at, event);
-            self.carry_out_all(at);
-        }
+        self.catch_up_with_nic(now);
         self.node.tick(now);
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
-        loop {
-            self.carry_out_all(now);
-            let events = self.poll_nic(now);
-            if events.is_empty() {
-                match self.node.sidecar.incoming().nic_reached_by() {
-                    Some(verbs::ReachedBy::Another) => self.callers.set_unreached_nic(None),
-                    Some(verbs::ReachedBy::ItsOwnWorker) => self.callers.reach_own_nic(),
-                    None => {}
-                }
-                self.peers.dial(driver);
-                return self.node.wake_at();
-            }
-            events.into_iter().for_each(|(_, event)| self.node.nic_event(now, event));
+        self.settle_devices(now);
+        match self.node.sidecar.incoming().nic_reached_by() {
+            Some(verbs::ReachedBy::Another) => self.callers.set_unreached_nic(None),
+            Some(verbs::ReachedBy::ItsOwnWorker) => self.callers.reach_own_nic(),
+            None => {}
         }
+        self.peers.dial(driver);
+        self.node.wake_at()
     }
 }
 

@@ -32,11 +32,31 @@ pub enum Event {
     NicReplaced,
 }
 
-/// The shell of a pool's owner. It must call [`Devices::poll_nic`] whenever it settles.
+/// The shell of a pool's owner.
 pub trait Host: Shell {
     fn devices(&mut self) -> &mut Devices;
 
     fn handle(&mut self, now: Duration, event: Event);
+
+    /// Carries out all that its state machine wants done.
+    fn carry_out_all(&mut self, now: Duration);
+
+    /// See [`NicLink::poll`].
+    fn will_poll_again(&self) -> bool {
+        false
+    }
+
+    /// Call this before each tick. Each of the NIC's events is taken at its own time, so pages that arrived
+    /// during a step are in the next one, and after a freeze no transfer that has ended looks stalled.
+    fn catch_up_with_nic(&mut self, now: Duration) {
+        poll_nic(self, Duration::ZERO, now);
+    }
+
+    /// Call this whenever it settles.
+    fn settle_devices(&mut self, now: Duration) {
+        self.carry_out_all(now);
+        while poll_nic(self, now, now) {}
+    }
 }
 
 /// Brings a host its devices' events, and keeps one NIC process running.
@@ -77,15 +97,6 @@ impl Devices {
             Action::ReplaceNic => self.nic = None,
         }
         None
-    }
-
-    /// See [`NicLink::poll`].
-    pub fn poll_nic(
-        &mut self,
-        now: Duration,
-        will_poll_again: bool,
-    ) -> Vec<(Duration, verbs::Event)> {
-        self.nic.as_mut().map_or(Vec::new(), |nic| nic.poll(now, will_poll_again))
     }
 
     /// Starts the fault that `json` describes.
@@ -137,6 +148,18 @@ impl Supervisor {
         };
         self.0.run(command, started, report).await
     }
+}
+
+/// No event is dated before `earliest`. False if the NIC had nothing to say.
+fn poll_nic(host: &mut impl Host, earliest: Duration, now: Duration) -> bool {
+    let (will_poll_again, nic) = (host.will_poll_again(), host.devices().nic.as_mut());
+    let events = nic.map_or(Vec::new(), |nic| nic.poll(now, will_poll_again));
+    let has_events = !events.is_empty();
+    for (at, event) in events {
+        host.handle(at.max(earliest), Event::Nic(event));
+        host.carry_out_all(at.max(earliest));
+    }
+    has_events
 }
 
 async fn report_jobs(driver: Driver<impl Host>) {

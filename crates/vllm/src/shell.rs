@@ -150,7 +150,7 @@ impl SidecarShell {
         &self.me
     }
 
-    fn carry_out(&mut self, now: Duration, action: Action, driver: &Driver<Self>) {
+    fn carry_out(&mut self, now: Duration, action: Action) {
         match action {
             Action::Transfer(action) => {
                 let reply = |caller, reply: &_| self.callers.reply(caller, reply);
@@ -165,37 +165,24 @@ impl SidecarShell {
             Action::Progress(_) => {}
             Action::Dial(peer) => {
                 self.peers.open(peer.clone());
-                self.peers.dial(driver);
                 self.peers.call(&peer, &Call::Hello(self.me.id()), &mut self.callers);
             }
             Action::Call(peer, call) => self.peers.call(&peer, &call, &mut self.callers),
             Action::HangUp(peer) => self.peers.hang_up(&peer),
         }
     }
-
-    /// False if the NIC had nothing to say.
-    fn poll_nic(&mut self, now: Duration) -> bool {
-        let events = self.devices.poll_nic(now, false);
-        events.into_iter().map(|(_, event)| self.sidecar.handle(now, Event::Nic(event))).count() > 0
-    }
 }
 
 impl Shell for SidecarShell {
     fn tick(&mut self, now: Duration) {
-        // If this process was frozen, a transfer that looks stalled may have ended long ago.
-        self.poll_nic(now);
+        self.catch_up_with_nic(now);
         self.sidecar.tick(now);
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
-        loop {
-            while let Some(action) = self.sidecar.poll_action() {
-                self.carry_out(now, action, driver);
-            }
-            if !self.poll_nic(now) {
-                return self.sidecar.wake_at();
-            }
-        }
+        self.settle_devices(now);
+        self.peers.dial(driver);
+        self.sidecar.wake_at()
     }
 }
 
@@ -206,6 +193,12 @@ impl Host for SidecarShell {
 
     fn handle(&mut self, now: Duration, event: Event) {
         self.sidecar.handle(now, event);
+    }
+
+    fn carry_out_all(&mut self, now: Duration) {
+        while let Some(action) = self.sidecar.poll_action() {
+            self.carry_out(now, action);
+        }
     }
 }
 
