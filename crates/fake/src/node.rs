@@ -162,11 +162,9 @@ impl<M: Memory> Node<M> {
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        let worker = self.worker.has_timers().then(|| self.worker.wake_at());
-        [worker, self.sidecar.wake_at(), self.engine.wake_at(&self.sidecar)]
-            .into_iter()
-            .flatten()
-            .min()
+        let engine = self.engine.wake_at(&self.sidecar);
+        let worker = self.worker.next_timer(engine.filter(|_| self.is_stepping()));
+        [worker, self.sidecar.wake_at(), engine].into_iter().flatten().min()
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {

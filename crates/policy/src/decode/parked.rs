@@ -98,6 +98,10 @@ impl<P> Parked<P> {
         Some(self.take(*self.by_stream.get(&id)?))
     }
 
+    pub fn next_expiry(&self) -> Option<Duration> {
+        self.records.values().next().map(Record::expires_at)
+    }
+
     pub fn expire(&mut self, now: Duration) {
         while let Some((&oldest, record)) = self.records.first_key_value()
             && record.expires_at() <= now
