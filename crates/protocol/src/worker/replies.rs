@@ -212,6 +212,14 @@ pub enum Reply {
     },
 }
 
+impl Reply {
+    /// How long it may wait for another reply to travel with. A worker's [`Reply::Load`] follows its
+    /// acceptance at once, and a sidecar's [`Reply::Sent`] follows as soon as the pages have left.
+    pub fn delay_max(&self) -> Duration {
+        Duration::from_millis(if matches!(self, Self::Accepted { .. }) { 10 } else { 0 })
+    }
+}
+
 /// One decode step's tokens for one gateway.
 #[derive(Clone, Debug, Default, Encode, Decode, Deserialize)]
 pub struct Step {
