@@ -160,7 +160,7 @@ impl Lender {
         decode: &Decode,
         outbox: &mut Outbox,
     ) {
-        if decode.next_step_time(Class::Batch).is_none() {
+        if decode.stepping().next().is_none() {
             self.had_streams = false;
             self.slices.forgive_overruns();
         }

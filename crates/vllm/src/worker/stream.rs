@@ -23,6 +23,7 @@ pub(super) struct Pull {
     pub(super) handle: Arc<str>,
 }
 
+/// Every step reads all of these from cold memory, so what few of them have is boxed.
 pub(super) struct Stream {
     pub(super) answer: Answer,
     pub(super) body: BodyDigest,
@@ -48,7 +49,7 @@ pub(super) struct Stream {
     pub(super) held_since: Option<Duration>,
     pub(super) place: Place,
     /// The gateway that waits to hear whether the engine can resume it.
-    pub(super) adopter: Option<(CallerId, Detach)>,
+    pub(super) adopter: Option<Box<(CallerId, Detach)>>,
     /// It has ended in the step that is being reported.
     pub(super) is_over: bool,
     pub(super) is_suspect: bool,
@@ -57,10 +58,10 @@ pub(super) struct Stream {
     /// It has stood still since its last token.
     pub(super) was_paused: bool,
     /// From an early pull until its pages are all staged, or it has a token.
-    pub(super) early: Option<Pull>,
+    pub(super) early: Option<Box<Pull>>,
     pub(super) hand_off: HandOff,
     /// From its pull until vLLM is given it.
-    pub(super) request: Option<Request>,
+    pub(super) request: Option<Box<Request>>,
     pub(super) job: Option<Job>,
     /// Its last token, or its pull.
     pub(super) heard_at: Duration,
@@ -108,8 +109,7 @@ impl Stream {
 
     /// How many of its cached blocks one of those streams has too.
     pub(super) fn shared_with(&self, others: &[Self]) -> usize {
-        let cached = &self.blocks[..self.cached];
-        others.iter().map(|it| shared_blocks(cached, &it.blocks)).max().unwrap_or(0)
+        shared_blocks(&self.blocks[..self.cached], others.iter().map(|it| &*it.blocks))
     }
 
     /// Whether it shares a block that is counted as that stream's own.

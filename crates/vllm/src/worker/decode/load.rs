@@ -8,6 +8,7 @@ use baton_runtime::Metrics;
 
 use super::Decode;
 use crate::worker::admitted::{SPARE_ONE_IN, Totals, met_by};
+use crate::worker::stream::Stream;
 
 #[derive(Default)]
 pub(super) struct Counters {
@@ -30,10 +31,13 @@ impl Decode {
         (met_by(class, totals.streams) > 0).then(time)
     }
 
+    pub(in crate::worker) fn stepping(&self) -> impl Iterator<Item = &Stream> {
+        self.streams.iter().filter(|it| it.has_stepped() && !it.was_paused)
+    }
+
     /// The time of the next step, if it has a stream that does not give way to that class.
     pub(in crate::worker) fn next_step_time(&self, class: Class) -> Option<Duration> {
-        let stepping = self.streams.iter().filter(|it| it.has_stepped() && !it.was_paused);
-        let totals = self.limits.totals(stepping);
+        let totals = self.limits.totals(self.stepping());
         let time = || self.limits.cost.time(self.limits.steps(&totals).work);
         (met_by(class, totals.streams) > 0).then(time)
     }

@@ -51,7 +51,7 @@ impl Decode {
     ) {
         if may_go_on && let Some(mut stream) = self.unpark(now, &detach) {
             outbox.actions.extend(stream.job.map(Order::Resume).map(Action::Order));
-            stream.adopter = Some((caller, detach));
+            stream.adopter = Some(Box::new((caller, detach)));
             self.streams.push(stream);
         } else {
             let running = self.streams.iter_mut().map(|it| &mut it.answer);

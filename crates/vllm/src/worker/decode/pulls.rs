@@ -40,7 +40,8 @@ impl Decode {
         self.census.expire();
         let request = self.request_for(&self.streams[index], pull);
         let stream = &mut self.streams[index];
-        (stream.request, stream.is_suspect, stream.heard_at) = (Some(request), is_suspect, now);
+        (stream.request, stream.is_suspect, stream.heard_at) =
+            (Some(Box::new(request)), is_suspect, now);
     }
 
     pub(in crate::worker) fn pull_early(
@@ -67,7 +68,7 @@ impl Decode {
                 .is_some_and(|it| it.is_empty());
         let job = may_start.then(|| outbox.start(self.request_for(stream, pull.clone())));
         let stream = &mut self.streams[index];
-        (stream.job, stream.early, stream.heard_at) = (job, Some(pull), now);
+        (stream.job, stream.early, stream.heard_at) = (job, Some(Box::new(pull)), now);
         self.census.expire();
     }
 
@@ -86,7 +87,7 @@ impl Decode {
         stream.heard_at = now;
         if stream.job.is_none() || pull.handle != handle {
             outbox.stop(stream.job.take());
-            self.pull(now, owner, Pull { handle, ..pull }, false, outbox);
+            self.pull(now, owner, Pull { handle, ..*pull }, false, outbox);
         }
     }
 
