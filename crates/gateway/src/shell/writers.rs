@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 
 use baton_protocol::TokenId;
 use rustc_hash::FxHashMap;
-use smallvec::{SmallVec, smallvec};
 
 /// Writes the next tokens of a connection's streams, on behalf of their tasks.
 pub trait Writer: Send + Sync {
@@ -27,14 +26,11 @@ pub struct TokenPermit {
 /// A batch of permits, by their writers.
 #[derive(Default)]
 pub(super) struct Writes {
-    writes: Vec<Write>,
-    /// Each writer's place in `writes`, by its address.
+    writers: Vec<Arc<dyn Writer>>,
+    /// Those of the writer at the same place. The lists are kept for the next batch.
+    permits: Vec<Vec<TokenPermit>>,
+    /// Each writer's place, by its address.
     places: FxHashMap<usize, usize>,
-}
-
-struct Write {
-    writer: Arc<dyn Writer>,
-    permits: SmallVec<[TokenPermit; 1]>,
 }
 
 /// How a permit's tokens will be written.
@@ -48,12 +44,13 @@ impl Writes {
     pub(super) fn add(&mut self, writer: &Weak<dyn Writer>, permit: TokenPermit) -> Option<Added> {
         match self.places.entry(writer.as_ptr().addr()) {
             Entry::Occupied(place) => {
-                self.writes[*place.get()].permits.push(permit);
+                self.permits[*place.get()].push(permit);
                 Some(Added::ToAnEarlierWrite)
             }
             Entry::Vacant(place) => {
-                self.writes.push(Write { writer: writer.upgrade()?, permits: smallvec![permit] });
-                place.insert(self.writes.len() - 1);
+                self.writers.push(writer.upgrade()?);
+                self.permits.resize_with(self.permits.len().max(self.writers.len()), Vec::new);
+                self.permits[*place.insert(self.writers.len() - 1)].push(permit);
                 Some(Added::InANewWrite)
             }
         }
@@ -61,8 +58,11 @@ impl Writes {
 
     /// The mailboxes must not be locked.
     pub(super) fn write_all(&mut self) {
-        self.writes.iter().for_each(|it| it.writer.prefetch(it.permits[0]));
-        self.writes.drain(..).for_each(|it| it.writer.write(&it.permits));
+        self.writers.iter().zip(&self.permits).for_each(|(writer, it)| writer.prefetch(it[0]));
+        for (writer, permits) in self.writers.drain(..).zip(&mut self.permits) {
+            writer.write(permits);
+            permits.clear();
+        }
         self.places.clear();
     }
 }

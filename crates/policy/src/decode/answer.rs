@@ -7,6 +7,9 @@ use baton_protocol::{
     Reserve, Standing, StreamId,
 };
 
+/// A log begins with room for so many, and so most never move.
+const LOG_TOKENS_EXPECTED: u32 = 256;
+
 /// All of a stream but its pages. It has none of the prompt's tokens.
 #[derive(Clone)]
 pub struct Answer {
@@ -33,7 +36,7 @@ impl Answer {
         let log = ParkedLog {
             start: reserve.tokens,
             follows: reserve.blocks.last().copied().unwrap_or(BlockHash([0; 16])),
-            tokens: Vec::new(),
+            tokens: Vec::with_capacity(LOG_TOKENS_EXPECTED.min(reserve.max_tokens) as usize),
             finish: None,
             logprobs: None,
         };
