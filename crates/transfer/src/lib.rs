@@ -19,7 +19,10 @@ mod report;
 mod sabotage;
 mod watchdog;
 
-pub use cache::{BrokenSeal, Cache, Direction, Done, Job, Purpose, SEAL_BYTES, SLOTS, WriteSlot};
+pub use cache::{
+    BrokenSeal, Cache, Direction, Done, Job, NAMES_PER_PREFETCH, Purpose, SEAL_BYTES, SLOTS,
+    SlotTable, WriteSlot,
+};
 pub use counters::Counters;
 pub use host::{Found, HostTier};
 pub use incoming::{Arrived, Cause, Expected, Incoming};

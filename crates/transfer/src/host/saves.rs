@@ -11,7 +11,7 @@ use baton_transport::Memory;
 
 use super::channel::{Channel, Move};
 use super::store::Store;
-use crate::cache::Cache;
+use crate::cache::{Cache, NAMES_PER_PREFETCH};
 use crate::outbox::Outbox;
 
 /// A move keeps cached pages from being evicted, so it takes at most one part in this many of the pool.
@@ -34,6 +34,10 @@ impl Saves {
     ) {
         if let Some((Move { pins, blocks, places }, _)) = self.channel.take_ended(now) {
             outbox.counters.host_pages_saved += places.len() as u64;
+            places
+                .iter()
+                .zip(&blocks)
+                .for_each(|(it, &block)| store.index.prefetch_insert(it.page(), block));
             for ((&page, block), place) in pins.pages().iter().zip(blocks).zip(places) {
                 store.publish(place.page(), block);
                 store.set_copy(page, Some(place), &cache.pool);
@@ -55,7 +59,12 @@ impl Saves {
         cache: &mut Cache<impl Memory>,
         outbox: &mut Outbox,
     ) {
-        for page in cache.newly_published.replace(Vec::new()).unwrap_or_default() {
+        let published = cache.newly_published.replace(Vec::new()).unwrap_or_default();
+        for (position, &page) in published.iter().enumerate() {
+            if position.is_multiple_of(NAMES_PER_PREFETCH) {
+                let next = published[position..].iter().take(NAMES_PER_PREFETCH);
+                next.filter_map(|&it| cache.name_of(it)).for_each(|it| store.index.prefetch(it));
+            }
             let Some(block) = cache.name_of(page).filter(|_| cache.is_full(page)) else { continue };
             let copy = store.find(block).map(|place| store.pin(place));
             if copy.is_none() {
