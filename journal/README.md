@@ -31,6 +31,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A second tier in host memory](host-memory.md)
 - [Pages of a real size](pages-of-a-real-size.md)
 - [What a worker costs](what-a-worker-costs.md)
+- [A worker's wake-ups, packets and page index](a-workers-wake-ups.md)
 - [What a worker keeps for a resume](what-a-worker-keeps-for-a-resume.md)
 
 ### Routing, admission and roles
