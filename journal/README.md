@@ -224,6 +224,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The main job in three versions](the-main-job-in-three-versions.md)
 - [Results before the one worker](results-before-the-one-worker.md)
 - [Results of earlier versions](results-of-earlier-versions.md)
+- [Release 0.2.0: its packaging and its figures](release-0.2.0.md)
 - [The changelog before 0.2.0](changelog-before-0.2.0.md)
 - [A zone is lost](a-zone-is-lost.md)
 - [Why resumes failed or paused after a zone's loss](resumes-after-a-zone-is-lost.md)
