@@ -66,8 +66,8 @@ impl ShardClient {
             // Its first lease may come within the wait.
             None if !self.is_ready() => Ok(()),
             None if self.is_answering(now) && !is_surplus() => Ok(()),
-            None if self.is_in_reach(now) => Err(Error::TableBusy),
-            None => Err(Error::TableSilent),
+            None if self.is_in_reach(now) && !opening.is_resume => Err(Error::TableBusy),
+            None => Err(self.lateness(now)),
         }
     }
 
