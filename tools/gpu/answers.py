@@ -4,7 +4,6 @@ import asyncio
 import random
 import re
 from contextlib import suppress
-from pathlib import Path
 
 import aiohttp
 from rig import IS_GPU, Answer, Json, Server, ask, body, prompt, running, say, write_model
@@ -42,8 +41,8 @@ async def compare(
     return right == len(errors)
 
 
-async def check(tokenizer: Path) -> bool:
-    model = await write_model("small" if IS_GPU else "tiny", tokenizer)
+async def check() -> bool:
+    model = await write_model("small" if IS_GPU else "tiny")
     kinds = {"plain": "plain", "up": "up", "prefill": "BatonConnector", "decode": "BatonConnector"}
     exact = {"VLLM_BATCH_INVARIANT": str(int(IS_GPU))}
     servers = [Server(f"answers-{name}", it, model, FLAGS, **exact) for name, it in kinds.items()]

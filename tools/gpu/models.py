@@ -1,13 +1,13 @@
 """Writes a model with random weights. vLLM's dummy weights are so small that a wrong page changes nothing."""
 
 import json
-import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torch
 from safetensors.torch import save_file
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 KEYS = "num_hidden_layers hidden_size intermediate_size num_attention_heads num_key_value_heads"
 # `8b` is Llama 3.1 8B with a smaller vocabulary. In float32, `wide` has as much KV: 128 KiB a token.
@@ -19,7 +19,7 @@ SHAPES = {
 }
 VOCABULARY, HEAD = 49152, 128
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
-folder, tokenizer = map(Path, sys.argv[1:])
+folder = Path(sys.argv[1])
 layers, hidden, wide, heads, kv_heads = SHAPES[folder.name]
 
 
@@ -48,9 +48,22 @@ def write(layer: int) -> None:
     save_file({f"{key}.weight": it for key, it in tensors.items()}, folder / f"{layer}.safetensors")
 
 
+def write_tokenizer() -> None:
+    """Prompts are given as tokens, so any words will do."""
+    words = ["<unk>", "<s>", "</s>", *sorted(pre_tokenizers.ByteLevel.alphabet())]
+    words += [f"w{it}" for it in range(len(words), VOCABULARY)]
+    tokenizer = Tokenizer(models.BPE({word: id for id, word in enumerate(words)}, []))
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    tokenizer.decoder = decoders.ByteLevel()
+    tokenizer.add_special_tokens(words[:3])
+    tokenizer.save(str(folder / "tokenizer.json"))
+    config = {"tokenizer_class": "PreTrainedTokenizerFast", "eos_token": "</s>"}
+    config["chat_template"] = "{% for it in messages %}{{ it.content }}</s>{% endfor %}"
+    (folder / "tokenizer_config.json").write_text(json.dumps(config))
+
+
 folder.mkdir(exist_ok=True)
-for file in [*tokenizer.glob("tokenizer*"), *tokenizer.glob("*.jinja")]:
-    shutil.copy(file, folder)
+write_tokenizer()
 with ThreadPoolExecutor(12) as threads:
     list(threads.map(write, range(layers + 1)))
 config = dict(zip(KEYS.split(), SHAPES[folder.name], strict=True)) | {"head_dim": HEAD}

@@ -48,9 +48,9 @@ async def python(*arguments: object) -> bool:
     return await process.wait() == 0
 
 
-async def write_model(name: str, tokenizer: Path) -> Path:
+async def write_model(name: str) -> Path:
     if not (FOLDER / name / "config.json").exists():
-        assert await python(HERE / "models.py", FOLDER / name, tokenizer)
+        assert await python(HERE / "models.py", FOLDER / name)
     return FOLDER / name
 
 

@@ -13,7 +13,6 @@ import secrets
 import sys
 import traceback
 from collections.abc import Awaitable
-from pathlib import Path
 
 import answers
 import speed
@@ -39,7 +38,6 @@ async def passes(step: Awaitable[bool]) -> bool:
 async def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("steps", nargs="*", default=STEPS)
-    parser.add_argument("--tokenizer", type=Path, required=True, help="SmolLM2's folder")
     parser.add_argument("--lengths", type=int, nargs="+", default=[4000, 16000])
     options = parser.parse_args()
     if unknown := {*options.steps} - {*STEPS}:
@@ -56,9 +54,9 @@ async def main() -> int:
         await checks[0]
         checks.append(asyncio.create_task(copies()))
     if "answers" in options.steps:
-        checks.append(asyncio.create_task(passes(answers.check(options.tokenizer))))
+        checks.append(asyncio.create_task(passes(answers.check())))
     is_timed = "speed" not in options.steps or await passes(
-        speed.measure(options.tokenizer, options.lengths, asyncio.gather(*checks))
+        speed.measure(options.lengths, asyncio.gather(*checks))
     )
     is_right = all(await asyncio.gather(*checks))
     say("Every step passed" if is_right and is_timed else "A STEP FAILED")

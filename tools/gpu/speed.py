@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from itertools import chain, pairwise
-from pathlib import Path
 from statistics import mean, median
 
 import aiohttp
@@ -31,6 +30,11 @@ TOKEN_BYTES, STREAMS, STREAM_TOKENS, RUNS = 128 << 10, 4, 2400, 3
 PATIENCE_S = 20 if IS_GPU else 300
 Fleets = dict[str, list[Server]]
 Run = Callable[[list[Server]], Awaitable[dict[str, float]]]
+
+
+async def warm_up(length: int, stages: list[Server]) -> dict[str, float]:
+    await ask(stages, body(prompt(length), 2))
+    return {}
 
 
 async def after_prefill(length: int, stages: list[Server]) -> dict[str, float]:
@@ -108,8 +112,8 @@ def give_each_stage_half_of_the_cores(server: Server) -> None:
                 os.sched_setaffinity(thread.id, cores[is_prefill::2])
 
 
-async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object]) -> bool:
-    model = await write_model("8b" if IS_GPU else "wide", tokenizer)
+async def measure(lengths: list[int], quiet: Awaitable[object]) -> bool:
+    model = await write_model("8b" if IS_GPU else "wide")
     context = max(*lengths, STREAM_TOKENS) + 128
     room = (context + (STREAMS + 1) * STREAM_TOKENS) * TOKEN_BYTES
     flags = f"--max-model-len {context} --kv-cache-memory-bytes {room}"
@@ -129,7 +133,7 @@ async def measure(tokenizer: Path, lengths: list[int], quiet: Awaitable[object])
             give_each_stage_half_of_the_cores(server)
         # NIXL's first transfer has a handshake. On a CPU, a pool's memory is untouched until it is full.
         for length in lengths[:1] if IS_GPU else [500] * (2 * room // TOKEN_BYTES // 500):
-            run = partial(after_prefill, length)
+            run = partial(warm_up, length)
             await asyncio.gather(*(attempt(it, fleets, run) for it in [*fleets]))
         for length in lengths:
             title, run = f"{length} tokens", partial(after_prefill, length)
