@@ -12,6 +12,10 @@ use super::cost::Cost;
 const PASS_OVERHEADS: u32 = 40;
 const PASS_TIME_MAX: Duration = Duration::from_millis(400);
 
+/// A slow pace does not shorten a pass to less than the work of so many tokens. Each reads the KV of all
+/// earlier tokens, so a shorter one would be little quicker, and would make the pace look slower still.
+const PASS_TOKENS_MIN: usize = 512;
+
 /// Of one pass of an engine that waits for orders. Any other divides a chunk among its steps by itself.
 const PASS_TOKENS_MAX: usize = 8192;
 
@@ -72,7 +76,8 @@ impl Chunks {
 
     /// The work of a full pass of an engine that has no streams.
     pub(super) fn pass_work(cost: &Cost) -> Duration {
-        (PASS_OVERHEADS * cost.work(0)).min(cost.work_within(PASS_TIME_MAX))
+        let least = cost.work(PASS_TOKENS_MIN).min(PASS_TIME_MAX);
+        (PASS_OVERHEADS * cost.work(0)).min(cost.work_within(PASS_TIME_MAX).max(least))
     }
 
     /// The same for an engine that spreads it over steps, each of which lends that time.

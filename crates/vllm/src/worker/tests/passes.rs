@@ -41,6 +41,19 @@ fn a_chunk_is_shorter_for_the_tokens_before_it() {
 }
 
 #[test]
+fn chunks_do_not_dwindle_when_reading_the_earlier_tokens_takes_longer_than_a_full_pass() {
+    let mut worker = worker(Role::Prefill);
+    worker.call(NOW, GATEWAY, sized(1, 9000, 60_000));
+    let (mut now, mut done) = (NOW, 0);
+    for _ in 0..20 {
+        assert_eq!(chunks(&mut worker), [(1, 360)]);
+        (now, done) = (now + ms(600 + 360), done + 360);
+        let computed = Event::Computed { tokens: done, cached_tokens: 0 };
+        worker.report(now, Report::Step(vec![(Job(1), computed)]));
+    }
+}
+
+#[test]
 fn a_pass_takes_prompts_until_it_is_full_or_would_make_one_late() {
     for (due_in_ms, wanted) in
         [(9000, &[(2, 100), (3, 100), (4, 160)][..]), (405, &[(2, 100), (3, 100), (4, 20)])]
