@@ -23,7 +23,7 @@ const RECONNECT_SKIPPED_ONE_IN: u32 = 4;
 impl Request {
     /// Asks for its parked stream, or waits for the link. False if it must prefill.
     pub(super) fn adopt(&mut self, context: &mut Context) -> bool {
-        let parked = self.details.earlier.parked().filter(|_| !self.answer.is_paused);
+        let parked = self.details.earlier.parked.filter(|_| !self.answer.is_paused);
         let Some((parked, hint)) = parked.zip(self.details.hint.as_ref()) else { return false };
         let (reach, priority) = match parked {
             Parked::Hinted => {
@@ -46,7 +46,7 @@ impl Request {
                 let detach = Detach { attempt: id, stream: hint.stream, key: self.key(), priority };
                 context.router.ask(context.now, decode, Call::Detach(detach));
                 context.router.stream_began(decode);
-                self.details.earlier.unpark();
+                self.details.earlier.parked = None;
                 self.enter(context, State::Adopting(Stream { id, decode, inherited: 0 }));
             }
             Reach::Dialling if parked != Parked::Hinted || !self.is_adoption_late(context) => {}
@@ -63,7 +63,7 @@ impl Request {
     /// stream and one for its append, they would meet again in the same way.
     pub(super) fn give_up_stream(&mut self, context: &mut Context) {
         self.end_attempt(context);
-        self.details.earlier.park(Parked::Taken);
+        self.details.earlier.parked = Some(Parked::Taken);
         self.details.retries.wait_until(self.commits.give_way(context.awake));
     }
 
@@ -117,7 +117,7 @@ impl Request {
 
     /// The decode has no stream that can go on, or is silent.
     pub(super) fn miss_stream(&mut self, context: &mut Context) {
-        self.details.earlier.unpark();
+        self.details.earlier.parked = None;
         self.end_attempt(context);
         // Otherwise its client hung up long ago, and no fault is to blame.
         if self.commits.has_another_writer() || self.commits.idle() < RESUME_WINDOW {

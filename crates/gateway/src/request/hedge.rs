@@ -25,7 +25,7 @@ impl Request {
             State::Streaming(stream) if self.attempt_uses(silent) => {
                 self.note(context, Milestone::Moved("worker silent"), stream.decode);
                 self.details.retries.worker_lost();
-                self.details.earlier.stand_by(stream);
+                self.details.earlier.standby = Some(stream);
                 self.state = State::Queued;
                 self.retry_without(context, silent);
             }
@@ -34,9 +34,9 @@ impl Request {
     }
 
     pub(crate) fn handle_links_lost(&mut self, context: &mut Context, lost: &BTreeSet<NodeId>) {
-        let mut streams = self.details.earlier.standby().into_iter().chain(self.state.stream());
+        let mut streams = self.details.earlier.standby.into_iter().chain(self.state.stream());
         if streams.any(|it| lost.contains(&it.decode.node)) && self.priority == Priority::Running {
-            self.details.earlier.park(Parked::Own);
+            self.details.earlier.parked = Some(Parked::Own);
             self.details.retries.worker_lost();
         }
         if self.stands_by_on(lost) {
@@ -48,7 +48,8 @@ impl Request {
 
     /// A worker has spoken of an attempt. If that is the one on standby, it has won.
     pub(super) fn return_to_standby(&mut self, context: &mut Context, link: LinkId, id: AttemptId) {
-        if let Some(stream) = self.details.earlier.take_standby_if_it_is(link, id) {
+        let standby = &mut self.details.earlier.standby;
+        if let Some(stream) = standby.take_if(|it| it.id == id && it.decode == link) {
             self.end_attempt(context);
             self.note(context, Milestone::Decode, link);
             self.details.retries.succeeded();
@@ -57,7 +58,7 @@ impl Request {
     }
 
     pub(super) fn end_standby(&mut self, context: &mut Context) {
-        if let Some(stream) = self.details.earlier.take_standby() {
+        if let Some(stream) = self.details.earlier.standby.take() {
             stream.end(context.router);
         }
     }
@@ -65,7 +66,7 @@ impl Request {
     fn leave_workers(&mut self, context: &mut Context, nodes: &BTreeSet<NodeId>) {
         match self.state {
             _ if !self.attempt_uses(nodes) => {}
-            State::Adopting(_) if self.details.earlier.parked().is_none() => {
+            State::Adopting(_) if self.details.earlier.parked.is_none() => {
                 self.miss_stream(context)
             }
             _ => self.retry_without(context, nodes),
@@ -81,6 +82,6 @@ impl Request {
     }
 
     fn stands_by_on(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        self.details.earlier.standby().is_some_and(|stream| nodes.contains(&stream.decode.node))
+        self.details.earlier.standby.is_some_and(|stream| nodes.contains(&stream.decode.node))
     }
 }

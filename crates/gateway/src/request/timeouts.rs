@@ -160,7 +160,7 @@ impl Request {
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
             // Only its decode's answer, or its silence, will show whether a fault ended that stream.
             State::Adopting(_) => true,
-            State::Queued if self.details.earlier.parked() == Some(Parked::Hinted) => true,
+            State::Queued if self.details.earlier.parked == Some(Parked::Hinted) => true,
             _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
         };
         let fails_at = self.details.deadlines.fails_at(context.objective);
