@@ -16,15 +16,15 @@ pub const STANDSTILL_MAX: Duration = Duration::from_millis(250);
 
 const PAGE_WORK: Duration = Duration::from_micros(100);
 
-/// `T` is what the sender calls a transfer.
-pub struct Backlog<T> {
+#[derive(Default)]
+pub struct Backlog {
     queue: Queue,
     admission: Admission,
     /// With the deadline that each came with.
-    transfers: BTreeMap<Owner, (T, Duration)>,
+    transfers: BTreeMap<Owner, Duration>,
     /// When the deferred transfers were last put first.
     rotated_at: Duration,
-    deadlines: Vec<(T, Duration)>,
+    deadlines: Vec<(Owner, Duration)>,
 }
 
 /// The pages of one prompt, and the way that they would go.
@@ -39,19 +39,7 @@ pub struct Shipment {
     pub slow_path_time: Option<Duration>,
 }
 
-impl<T> Default for Backlog<T> {
-    fn default() -> Self {
-        Self {
-            queue: Queue::default(),
-            admission: Admission::default(),
-            transfers: BTreeMap::new(),
-            rotated_at: Duration::ZERO,
-            deadlines: Vec::new(),
-        }
-    }
-}
-
-impl<T: Copy + Eq> Backlog<T> {
+impl Backlog {
     pub fn contains(&self, owner: Owner) -> bool {
         self.transfers.contains_key(&owner)
     }
@@ -69,7 +57,7 @@ impl<T: Copy + Eq> Backlog<T> {
     }
 
     /// The deadlines that the sender has yet to be given, in order. [`Duration::MAX`] goes last.
-    pub fn take_deadlines(&mut self) -> impl Iterator<Item = (T, Duration)> {
+    pub fn take_deadlines(&mut self) -> impl Iterator<Item = (Owner, Duration)> {
         self.deadlines.drain(..)
     }
 
@@ -100,24 +88,24 @@ impl<T: Copy + Eq> Backlog<T> {
         if *prompts_deferred > postponed {
             for Waiting { owner, due_at, is_deferred, .. } in self.queue.put_off() {
                 let due_at = if is_deferred { Duration::MAX } else { due_at };
-                self.deadlines.push((self.transfers[&owner].0, due_at));
+                self.deadlines.push((owner, due_at));
             }
         }
         admitted.map(drop)
     }
 
     /// Adds the transfer of a prompt that has been admitted.
-    pub fn open(&mut self, now: Duration, prompt: &Waiting, id: T, pages: usize) {
+    pub fn open(&mut self, now: Duration, prompt: &Waiting, pages: usize) {
         let waiting = pages_of(prompt, pages);
-        self.deadlines.push((id, waiting.due_at));
+        self.deadlines.push((waiting.owner, waiting.due_at));
         self.admission.charge(now, &waiting);
         self.queue.push(waiting);
-        self.transfers.insert(waiting.owner, (id, waiting.due_at));
+        self.transfers.insert(waiting.owner, waiting.due_at);
     }
 
     /// That many of the transfer's pages have yet to leave.
-    pub fn update(&mut self, owner: Owner, id: T, pages: usize) {
-        let Some(&(_, due_at)) = self.transfers.get(&owner).filter(|it| it.0 == id) else { return };
+    pub fn update(&mut self, owner: Owner, pages: usize) {
+        let Some(&due_at) = self.transfers.get(&owner) else { return };
         self.queue.set_work(due_at, owner, PAGE_WORK * pages as u32);
         if pages == 0 {
             self.transfers.remove(&owner);
@@ -125,23 +113,22 @@ impl<T: Copy + Eq> Backlog<T> {
     }
 
     /// Now and then puts the overdue deferred transfers first, each until some of its pages have left.
-    pub fn rotate_deferred(&mut self, now: Duration, has_progressed: impl Fn(T) -> bool) {
+    pub fn rotate_deferred(&mut self, now: Duration, has_progressed: impl Fn(Owner) -> bool) {
         let is_rotation_due = now - self.rotated_at > STANDSTILL_MAX;
         if is_rotation_due {
             self.rotated_at = now;
         }
         for waiting in self.queue.put_off().filter(|it| it.is_deferred && now > it.due_at) {
-            let (id, _) = self.transfers[&waiting.owner];
-            if has_progressed(id) {
-                self.deadlines.push((id, Duration::MAX));
+            if has_progressed(waiting.owner) {
+                self.deadlines.push((waiting.owner, Duration::MAX));
             } else if is_rotation_due {
-                self.deadlines.push((id, waiting.due_at));
+                self.deadlines.push((waiting.owner, waiting.due_at));
             }
         }
     }
 
     pub fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
-        for (owner, (_, due_at)) in self.transfers.extract_if(.., |&owner, _| is_cancelled(owner)) {
+        for (owner, due_at) in self.transfers.extract_if(.., |&owner, _| is_cancelled(owner)) {
             self.queue.remove(due_at, owner);
         }
     }

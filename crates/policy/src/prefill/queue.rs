@@ -98,10 +98,6 @@ impl Queue {
         }
     }
 
-    pub fn first(&self) -> Option<Waiting> {
-        self.iter().next()
-    }
-
     /// In the order in which they are to run. An interactive prompt goes before batch prompts that are
     /// due sooner, if they can well afford to wait for it.
     pub fn in_turn(&self, forecast: Forecast) -> impl Iterator<Item = Waiting> {

@@ -22,7 +22,7 @@ pub(super) struct Shipments {
     pub(super) block_tokens: usize,
     /// The sidecar reports each ask at once. One that is polled may send a prompt's pages unseen.
     pub(super) sees_every_ask: bool,
-    backlog: Backlog<Owner>,
+    backlog: Backlog,
     prompts: BTreeMap<Owner, Prompt>,
     link: LinkLoad,
     told_at: Duration,
@@ -67,7 +67,7 @@ impl Shipments {
     ) {
         self.cancel(|owner| owner == prompt.owner);
         self.prompts.insert(prompt.owner, Prompt::default());
-        self.backlog.open(now, prompt, prompt.owner, self.shipment(order).pages);
+        self.backlog.open(now, prompt, self.shipment(order).pages);
         self.pass_deadlines_on(now, outbox);
     }
 
@@ -114,7 +114,7 @@ impl Shipments {
             let is_over =
                 prompt.staged.is_some() && (prompt.was_asked_for || now >= prompt.unwanted_at);
             if let Some(pages) = prompt.pages_left(&link).or(is_over.then_some(0)) {
-                self.backlog.update(owner, owner, pages);
+                self.backlog.update(owner, pages);
             }
         }
         let has_progressed = |it: &Prompt| it.pages_left(&link) != it.pages_left(&self.link);
