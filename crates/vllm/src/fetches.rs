@@ -47,6 +47,7 @@ const IDLE_MAX_WHEN_CROWDED: Duration = Duration::from_secs(5);
 /// Progress counts only after this, or a busy worker would never give a stream up.
 const SLOW_AFTER: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub(crate) struct Fetches {
     pub(crate) actions: VecDeque<Action>,
     pub(crate) answers: VecDeque<Answer>,
@@ -139,27 +140,7 @@ impl Outcome {
 
 impl Fetches {
     pub(crate) fn new(layout: Arc<str>) -> Self {
-        Self {
-            actions: VecDeque::new(),
-            answers: VecDeque::new(),
-            outcomes: Default::default(),
-            slow_reports: 0,
-            has_fetched: false,
-            has_fetched_own: false,
-            trusts_sources: false,
-            own_address: None,
-            layout,
-            peers: BTreeMap::new(),
-            used_at: BTreeMap::new(),
-            sweep_at: Duration::ZERO,
-            waiting: BTreeMap::new(),
-            open: BTreeMap::new(),
-            held: BTreeMap::new(),
-            unbound: BTreeSet::new(),
-            abandoned: BTreeSet::new(),
-            attempts: 0,
-            advanced_at: Duration::ZERO,
-        }
+        Self { layout, ..Self::default() }
     }
 
     pub(crate) fn begin(

@@ -12,6 +12,7 @@ use super::footprint::Footprint;
 const STEPS_PER_OBJECTIVE: u32 = 4;
 
 /// What an engine has said of itself, and what it was measured to do.
+#[derive(Default)]
 pub struct Engine {
     pub identity: Arc<str>,
     pub layout: Arc<str>,
