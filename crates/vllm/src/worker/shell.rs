@@ -424,29 +424,13 @@ mod tests {
         let driver =
             start(PREFILL, ServedModel::default(), (vllm, Secret::new("")), None, false).unwrap();
         let engine = Engine {
-            identity: Default::default(),
-            layout: Arc::default(),
             pool_tokens: 1,
-            context_tokens: None,
-            page_bytes: None,
             is_measured: true,
-            cuts_anywhere: false,
-            reads_only_pages: false,
-            weights: None,
             may_overrun: true,
-            is_plaintext: false,
-            is_rdma: false,
-            dials_nics: false,
             block_tokens: 1,
-            footprint: Default::default(),
             streams_max: 1,
-            takes_whole_prompts: false,
-            waits_for_orders: false,
-            prepares_prompts: false,
             can_pause: true,
-            pass_cost: Default::default(),
-            step_cost: Default::default(),
-            tier: Default::default(),
+            ..Engine::default()
         };
         driver.with(|shell, _| shell.worker.engine_found(engine));
         driver

@@ -49,25 +49,14 @@ fn engine(streams_max: usize) -> Engine {
         layout: "layout".into(),
         pool_tokens: POOL_TOKENS.into(),
         context_tokens: Some(POOL_TOKENS),
-        page_bytes: None,
         is_measured: true,
-        cuts_anywhere: false,
-        reads_only_pages: false,
-        weights: None,
         may_overrun: true,
-        is_plaintext: false,
-        is_rdma: false,
-        dials_nics: false,
         block_tokens: 10,
-        footprint: Footprint::default(),
         streams_max,
-        takes_whole_prompts: false,
-        waits_for_orders: false,
-        prepares_prompts: false,
         can_pause: true,
         pass_cost: cost(1),
         step_cost: cost(10),
-        tier: Tier::default(),
+        ..Engine::default()
     }
 }
 
