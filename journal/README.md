@@ -204,6 +204,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Tests that pass every time, and in less of it](steady-tests.md)
 - [Link-time optimization, and the first build](link-time-optimization.md)
 - [Modules in layers](modules-in-layers.md)
+- [A smaller source](a-smaller-source.md)
 - [Docs for users](docs-for-users.md)
 - [One outside checker](one-outside-checker.md)
 
