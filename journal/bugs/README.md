@@ -494,3 +494,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The base model got another request's adapter](the-base-model-got-another-requests-adapter.md)
 - [A preempted stream with an image ended its vLLM](a-preempted-stream-with-an-image-ended-its-vllm.md)
 - [Prefill chunks shrank to one block](prefill-chunks-shrank-to-one-block.md)
+- [A link that was never welcomed](a-link-that-was-never-welcomed.md)

@@ -39,6 +39,10 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 /// within this, which doubles each time, in case the pages are only slow.
 const LEASE_AFTER_SENT: Duration = Duration::from_secs(4);
 
+/// A link that has had no welcome by then is dialled again. Nothing is sent on it meanwhile, so TCP would not
+/// notice that its far end has gone. A dial that fails says why before this.
+const WELCOME_WAIT_MAX: Duration = Duration::from_secs(4);
+
 /// A link that no fetch has used for this long is closed, or a large fleet would have one for every pair.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 const CROWD_LINKS: usize = 512;
@@ -79,7 +83,7 @@ pub(crate) struct Fetches {
 }
 
 enum Peer {
-    Dialled,
+    Dialled { until: Duration },
     Welcomed { layout: Arc<str> },
 }
 
@@ -270,7 +274,7 @@ impl Fetches {
 
     /// The link has broken, or was never made.
     pub(crate) fn link_lost(&mut self, now: Duration, peer: &str, error: &str) {
-        if let Some(Peer::Dialled) = self.peers.remove(peer) {
+        if let Some(Peer::Dialled { .. }) = self.peers.remove(peer) {
             let advice = format!(
                 "{error}: check that prefill is running, that its `host` can be reached from \
                  here, and that both have the same BATON_SECRET"
@@ -381,7 +385,11 @@ impl Fetches {
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {
         let wake_at = |fetch: &Fetch| {
-            fetch.retry_at.filter(|&at| at > self.advanced_at).unwrap_or(fetch.began_at + WAIT_MAX)
+            let retry_at = fetch.retry_at.filter(|&at| at > self.advanced_at);
+            retry_at.unwrap_or_else(|| match self.peers.get(&fetch.source) {
+                Some(&Peer::Dialled { until }) => until.min(fetch.began_at + WAIT_MAX),
+                _ => fetch.began_at + WAIT_MAX,
+            })
         };
         let sweep_at = (!self.used_at.is_empty()).then_some(self.sweep_at);
         self.waiting.values().map(wake_at).chain(sweep_at).min()
@@ -429,11 +437,15 @@ impl Fetches {
     /// Whether there is a link to that sidecar. Dials it if need be.
     fn link(&mut self, now: Duration, address: &Arc<str>) -> bool {
         self.used_at.insert(address.clone(), now);
-        let peer = self.peers.entry(address.clone()).or_insert_with(|| {
-            self.actions.push_back(Action::Dial(address.clone()));
-            Peer::Dialled
-        });
-        matches!(peer, Peer::Welcomed { .. })
+        match self.peers.get(address) {
+            Some(Peer::Welcomed { .. }) => return true,
+            Some(&Peer::Dialled { until }) if now < until => return false,
+            Some(Peer::Dialled { .. }) => self.actions.push_back(Action::HangUp(address.clone())),
+            None => {}
+        }
+        self.actions.push_back(Action::Dial(address.clone()));
+        self.peers.insert(address.clone(), Peer::Dialled { until: now + WELCOME_WAIT_MAX });
+        false
     }
 
     fn close_idle_links(&mut self, now: Duration) {
