@@ -495,3 +495,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A preempted stream with an image ended its vLLM](a-preempted-stream-with-an-image-ended-its-vllm.md)
 - [Prefill chunks shrank to one block](prefill-chunks-shrank-to-one-block.md)
 - [A link that was never welcomed](a-link-that-was-never-welcomed.md)
+- [A voter split the next election](a-voter-split-the-next-election.md)

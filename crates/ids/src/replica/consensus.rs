@@ -390,9 +390,7 @@ impl Consensus {
         self.node.on_persist_ready(ready);
         self.released.append(&mut messages);
         if mem::replace(&mut self.synced_ballot, ballot) != ballot && self.leader().is_none() {
-            let raft = &self.node.raft;
-            let candidate = ordinal_of(raft.id).filter(|_| raft.state == StateRole::Candidate);
-            self.timeouts.note_vote_synced(candidate);
+            self.timeouts.note_vote_synced(ordinal_of(self.node.raft.id).expect("it is a voter"));
         }
     }
 
@@ -422,27 +420,49 @@ mod tests {
         Consensus::start(&Settings::new(ordinal, 3), log, 1, (term, raft::INVALID_ID))
     }
 
+    /// The term in which those replicas have a leader after 60 ticks, if each message takes `delay` ticks.
+    fn elect(replicas: usize, head_starts: &[(usize, u32)], delay: usize) -> Option<u64> {
+        let mut group = Vec::from_iter(head_starts.iter().map(|&(ordinal, head_start)| {
+            let log = (Position { term: 1, index: 1 }, VecDeque::new());
+            let settings = Settings::new(ordinal, replicas);
+            let mut member = Consensus::start(&settings, log, 1, (1, raft::INVALID_ID));
+            member.tick(head_start, Duration::ZERO, Duration::ZERO);
+            (ordinal, member)
+        }));
+        let mut network = VecDeque::from(vec![Vec::<(usize, Message)>::new(); delay]);
+        for _ in 0..60 {
+            let (arrived, mut sent) = (network.pop_front().unwrap(), Vec::new());
+            for (ordinal, member) in &mut group {
+                member.tick(1, Duration::ZERO, Duration::ZERO);
+                let its = arrived.iter().filter(|(to, _)| to == ordinal);
+                its.for_each(|(_, it)| member.step(it.clone(), Position::default()));
+                member.settle(true, |to, it| sent.push((to, it)));
+                member.begin_write();
+                member.end_write();
+                member.settle(true, |to, it| sent.push((to, it)));
+            }
+            network.push_back(sent);
+        }
+        group.iter().find(|(_, it)| it.is_leader()).map(|(_, it)| it.term())
+    }
+
     #[test]
     fn votes_split_only_once_though_a_message_takes_as_long_as_the_stagger() {
         for (delay, head_start) in (1..=3).flat_map(|delay| (0..5).map(move |it| (delay, it))) {
-            let mut group = [1, 2].map(|it| (it, start(it, 1)));
-            group[1].1.tick(head_start, Duration::ZERO, Duration::ZERO);
-            let mut network = VecDeque::from(vec![Vec::<(usize, Message)>::new(); delay]);
-            for _ in 0..60 {
-                let (arrived, mut sent) = (network.pop_front().unwrap(), Vec::new());
-                for (ordinal, member) in &mut group {
-                    member.tick(1, Duration::ZERO, Duration::ZERO);
-                    let its = arrived.iter().filter(|(to, _)| to == ordinal);
-                    its.for_each(|(_, it)| member.step(it.clone(), Position::default()));
-                    member.settle(true, |to, it| sent.push((to, it)));
-                    member.begin_write();
-                    member.end_write();
-                    member.settle(true, |to, it| sent.push((to, it)));
-                }
-                network.push_back(sent);
-            }
-            let term = group.iter().find(|(_, it)| it.is_leader()).map(|(_, it)| it.term());
+            let term = elect(3, &[(1, 0), (2, head_start)], delay);
             assert!(matches!(term, Some(2 | 3)), "{term:?} with {delay} and {head_start}");
+        }
+    }
+
+    /// All three must agree, and one of them has only voted.
+    #[test]
+    fn nor_do_they_split_again_among_three_replicas_of_five() {
+        for [a, b, c] in [[0, 1, 2], [1, 2, 3], [1, 2, 4], [1, 3, 4], [2, 3, 4]] {
+            for (delay, starts) in (1..=2).flat_map(|delay| (0..25).map(move |it| (delay, it))) {
+                let group = [(a, 0), (b, starts / 5), (c, starts % 5)];
+                let term = elect(5, &group, delay);
+                assert!(matches!(term, Some(2 | 3)), "{term:?} with {delay} and {group:?}");
+            }
         }
     }
 

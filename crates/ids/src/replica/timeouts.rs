@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The unit of Raft's clock. A replica sleeps through the ticks at which nothing is due.
 pub(super) const TICK: Duration = Duration::from_millis(5);
 
-/// After a split vote, each ordinal waits this much longer than the one before, on top of its stagger.
+/// After a vote that elects nobody, each ordinal waits this much longer than the one before, on top of its stagger.
 const SPLIT_STAGGER_TICKS: u32 = 5;
 
 /// Slower disks than this are left to the stretching of timeouts.
@@ -72,9 +72,9 @@ impl Timeouts {
         }
     }
 
-    /// The other voters' disks now need their time. A candidate gives its ordinal.
-    pub fn note_vote_synced(&mut self, candidate: Option<usize>) {
-        let stagger = TICK * SPLIT_STAGGER_TICKS * candidate.unwrap_or(0) as u32;
+    /// The other voters' disks now need their time.
+    pub fn note_vote_synced(&mut self, ordinal: usize) {
+        let stagger = TICK * SPLIT_STAGGER_TICKS * ordinal as u32;
         (self.pause, self.has_yielded) = (self.disk_wait + stagger, false);
     }
 
