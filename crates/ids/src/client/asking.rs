@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_protocol::RequestKey;
 use baton_protocol::table::{Command, Id, Outcome};
 
 use super::output::{Error, Event};
@@ -73,7 +74,7 @@ impl ShardClient {
             Question::Cancel(_, cancelled) => {
                 self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
             }
-            Question::Open(key) if now < wait.since + REQUEST_WAIT_MAX || self.is_in_reach(now) => {
+            Question::Open(key) if self.may_wait(now, key, &wait) => {
                 if now >= wait.look_up_at && !self.holds[&key].opening.is_new {
                     // With no lease yet, it may have no links either, and so asks at each check.
                     wait.look_up_at = if self.is_ready() { now + LOOK_UP_INTERVAL } else { now };
@@ -94,6 +95,15 @@ impl ShardClient {
         }
     }
 
+    /// Whether a slow open would hear of a cancel in time. A table that is in reach has had its lookups, unless
+    /// a link has broken. No client knows an ID that was just made up.
+    fn may_wait(&self, now: Duration, key: RequestKey, wait: &Wait) -> bool {
+        let may_be_unheard = !self.holds[&key].opening.is_new
+            && self.links.broke_at > wait.looked_up_at
+            && now >= wait.looked_up_at + REQUEST_WAIT_MAX;
+        now < wait.since + REQUEST_WAIT_MAX || (self.is_in_reach(now) && !may_be_unheard)
+    }
+
     /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
     /// Unless its answer `is_news`, that cancel's minute may be over, so they are only refused, and only
     /// if the table has answered nothing since they began.
@@ -104,11 +114,12 @@ impl ShardClient {
         is_news: bool,
     ) {
         let error = if is_news { Error::Cancelled } else { Error::TableSilent };
-        for (number, _) in answers.iter().filter(|it| it.1 && it.0 >= OF_A_SLOW_OPEN) {
+        for &(number, is_cancelled) in answers.iter().filter(|it| it.0 >= OF_A_SLOW_OPEN) {
             let id = WaitId(number - OF_A_SLOW_OPEN);
-            let Some(wait) = self.waits.remove(id) else { continue };
+            let Some(mut wait) = self.waits.remove(id) else { continue };
+            wait.looked_up_at = if is_news { now } else { wait.looked_up_at };
             let has_answered = self.session.as_ref().is_some_and(|it| it.answered_at > wait.since);
-            match is_news || !has_answered || !self.is_ready() {
+            match is_cancelled && (is_news || !has_answered || !self.is_ready()) {
                 true => self.give_up(now, wait, error),
                 false => self.waits.insert(id, wait),
             }

@@ -21,6 +21,17 @@ const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl ShardClient {
     pub(super) fn open(&mut self, now: Duration, id: Id, opening: Opening) -> Result<(), Error> {
+        self.open_after(now, id, opening, None)
+    }
+
+    /// `earlier` is the wait of a hold that has just been closed.
+    fn open_after(
+        &mut self,
+        now: Duration,
+        id: Id,
+        opening: Opening,
+        earlier: Option<Wait>,
+    ) -> Result<(), Error> {
         self.observe(now);
         let (key, Opening { body, tokens_max, is_new, is_resume }) = (id.key, opening);
         self.check(now, id, opening)?;
@@ -41,10 +52,11 @@ impl ShardClient {
             return Ok(());
         }
         // Whoever came first must not wait any longer for the table.
-        let since = hold.wait.and_then(|it| self.waits.remove(it)).map_or(now, |it| it.since);
+        let wait = hold.wait.and_then(|it| self.waits.remove(it)).or(earlier);
+        let (since, looked_up_at) = wait.map_or((now, now), |it| (it.since, it.looked_up_at));
         let wait_id = self.waits.next_id();
         hold.wait = Some(wait_id);
-        self.ask(now, wait_id, Wait::new(since, Question::Open(key)));
+        self.ask(now, wait_id, Wait { looked_up_at, ..Wait::new(since, Question::Open(key)) });
         Ok(())
     }
 
@@ -117,9 +129,9 @@ impl ShardClient {
         let Some(hold) = self.holds.get(&key).filter(|it| it.opening.body.is_some()) else {
             return;
         };
-        let id = hold.id;
+        let (id, wait) = (hold.id, hold.wait.and_then(|it| self.waits.remove(it)));
         self.close(now, key);
-        if let Err(error) = self.open(now, id, Opening::default()) {
+        if let Err(error) = self.open_after(now, id, Opening::default(), wait) {
             self.events.push(Event::Revoked { key, error });
         }
     }

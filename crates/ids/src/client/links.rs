@@ -44,6 +44,8 @@ pub(super) struct Links {
     /// By ordinal, each link that has broken, until another has been answered. It is in reach for as long as a
     /// silent one would be, since dialling again takes only a moment. One that flaps is out of reach at once.
     broken: Vec<Option<Link>>,
+    /// When a link last broke.
+    pub(super) broke_at: Duration,
     dials: u64,
     /// When a replica last said that there is a leader.
     led_at: Option<Duration>,
@@ -104,6 +106,7 @@ impl Links {
             lease,
             links: vec![None; replicas],
             broken: vec![None; replicas],
+            broke_at: Duration::ZERO,
             dials: 0,
             led_at: None,
             ticked_at: Duration::ZERO,
@@ -140,7 +143,7 @@ impl Links {
             if link.may_be_flapping {
                 link.lost_after = Duration::ZERO;
             }
-            self.broken[ordinal] = Some(link);
+            (self.broken[ordinal], self.broke_at) = (Some(link), now);
         }
     }
 

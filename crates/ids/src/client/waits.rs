@@ -22,8 +22,8 @@ const SLOW_OPEN_WAIT_MAX: Duration = Duration::from_secs(4);
 /// before it has answered that, the refusal still comes within a cancel's 200 ms.
 const LOOK_UP_AFTER: Duration = Duration::from_millis(60);
 
-/// It asks again this often, since the table tells only holders of a cancel, and it is not yet one.
-pub(super) const LOOK_UP_INTERVAL: Duration = Duration::from_millis(100);
+/// It asks as often from then on, at its first check after this long, since the table tells only holders of a cancel.
+pub(super) const LOOK_UP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long a cancel waits. It leaves half of the promised 200 ms to queues and the network.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -61,6 +61,8 @@ pub(super) struct Wait {
     pub(super) check_at: Option<Duration>,
     /// From then on, an open that is slow asks the replicas at its next check whether its ID is cancelled.
     pub(super) look_up_at: Duration,
+    /// When an open last heard that it is not.
+    pub(super) looked_up_at: Duration,
     /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,
     /// How long the table took to say that it waits for a gateway.
@@ -79,6 +81,7 @@ impl Wait {
             ask_at: None,
             check_at: Some(since + check_after),
             look_up_at: since,
+            looked_up_at: since,
             error: Error::TableSilent,
             answered_after: None,
         }

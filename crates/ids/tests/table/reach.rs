@@ -158,6 +158,61 @@ fn a_cancel_ends_a_request_whose_open_has_long_been_on_its_way() {
     assert_eq!(fleet.events_after(0, ms(150)), revoked(id("a"), Error::Cancelled));
 }
 
+/// Its first lease comes just before its wait is over, and then the links break with its lookups on them.
+#[test]
+fn a_request_whose_lookups_are_lost_with_their_links_ends_in_time_for_a_cancel() {
+    let mut fleet = Fleet::new(3);
+    fleet.start(0);
+    fleet.gateways[0].state = State::Delayed;
+    fleet.tamper.0 = |call| match call {
+        Call::LookUp(keys) => keys.clear(),
+        Call::Propose(_, Proposal::Batch(batch)) => {
+            batch.commands.retain(|it| !matches!(it, Command::Open(_)))
+        }
+        _ => {}
+    };
+    fleet.ask("a").unwrap();
+    fleet.pass(ms(110));
+    fleet.gateways[0].state = State::Linked;
+    assert_eq!(fleet.events_after(0, ms(20)), []);
+    let now = fleet.now;
+    (0..3).for_each(|ordinal| fleet.client(0).handle_link_down(now, ordinal));
+    assert_eq!(fleet.events_after(0, ms(50)), revoked(id("a"), Error::TableSilent));
+}
+
+/// No replica passes that cancel on, since the open has not arrived. It may come just after a lookup.
+#[test]
+fn so_does_one_whose_gateway_is_cut_off_just_before_its_next_lookup() {
+    for (cancel_at, cut_after) in (55..130).flat_map(|at| (0..20).map(move |it| (at, 5 * it))) {
+        let mut fleet = Fleet::new(3);
+        fleet.tamper.0 = |call| {
+            if let Call::Propose(_, Proposal::Batch(batch)) = call {
+                batch.commands.retain(|it| !matches!(it, Command::Open(_)));
+            }
+        };
+        fleet.ask("a").unwrap();
+        fleet.pass(ms(cancel_at));
+        let now = fleet.now;
+        fleet.client(1).cancel(now, CancelId(1), id("a"));
+        fleet.pass(ms(cut_after));
+        fleet.gateways[0].state = State::CutOff;
+        let events = fleet.events_after(0, ms(185 - cut_after));
+        assert!(matches!(events[..], [Event::Revoked { .. }]), "{cancel_at} and {cut_after}");
+    }
+}
+
+/// The other client is still uploading, or has another body.
+#[test]
+fn an_open_waits_no_longer_because_its_first_client_has_gone() {
+    let mut fleet = Fleet::new(3);
+    fleet.gateways[0].state = State::CutOff;
+    fleet.ask("a").unwrap();
+    fleet.pass(ms(90));
+    let now = fleet.now;
+    fleet.client(0).drop_body(now, id("a").key);
+    assert_eq!(fleet.events_after(0, ms(50)), revoked(id("a"), Error::TableSilent));
+}
+
 /// Otherwise each would put a refusal off, until that came too late for a cancel that it had missed.
 #[test]
 fn links_that_break_as_soon_as_they_are_made_do_not_keep_the_table_in_reach() {

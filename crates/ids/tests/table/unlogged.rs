@@ -56,3 +56,23 @@ fn or_once_its_makers_lease_has_ended() {
     fleet.pass(LEASE / 100);
     assert_eq!(fleet.cancel(1, id), Ok(()));
 }
+
+mod known_issues {
+    use baton_ids::Settings;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "TooManyCancels")]
+    fn its_cancel_is_confirmed_though_the_table_has_no_room_for_more() {
+        let mut fleet =
+            Fleet::sharded(1, Settings { room_bytes: 1 << 16, ..Settings::with_lease(LEASE) });
+        let id = fleet.unlogged(0, 1);
+        fleet.serve(0, id);
+        assert!(
+            (0..100).any(|it| fleet.cancel(1, crate::id(&it.to_string())).is_err()),
+            "it has room"
+        );
+        assert_eq!(fleet.cancel(1, id), Ok(()));
+    }
+}
