@@ -497,3 +497,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A link that was never welcomed](a-link-that-was-never-welcomed.md)
 - [A voter split the next election](a-voter-split-the-next-election.md)
 - [A slow open missed its cancel](a-slow-open-missed-its-cancel.md)
+- [Pages that were owed twice](pages-that-were-owed-twice.md)

@@ -47,7 +47,7 @@ pub struct Node<M> {
     /// The callers that are sidecars. The others are gateways.
     sidecars: FxHashSet<CallerId>,
     /// What the worker was last told.
-    available: Option<usize>,
+    available: Option<isize>,
     progress: Progress,
     actions: VecDeque<Action>,
 }

@@ -320,9 +320,9 @@ impl<M: Memory> Sidecar<M> {
         }
     }
 
-    /// The pool's available pages, less those of fetches that wait for their tickets.
-    pub fn pages_unclaimed(&self) -> usize {
-        self.pool().available().saturating_sub(self.fetches.pages_awaited())
+    /// The pool's available pages, less those of fetches that wait for their tickets. They may want more.
+    pub fn pages_unclaimed(&self) -> isize {
+        self.pool().available() as isize - self.fetches.pages_awaited() as isize
     }
 
     pub fn incoming(&self) -> &Incoming {

@@ -43,7 +43,7 @@ pub(super) struct Limits {
     /// The share of a step's streams that end with it: a moving average.
     pub(super) ending_share: f64,
     /// The last [`super::Report::Available`].
-    pub(super) available: Option<usize>,
+    pub(super) available: Option<isize>,
 }
 
 /// Some of an engine's streams, at one instant.
@@ -177,7 +177,9 @@ impl Limits {
     pub(super) fn space(&self, totals: &Totals, freed: usize) -> PoolSpace {
         let size = self.pool_blocks;
         let available = match self.available {
-            Some(available) => (available + freed).saturating_sub(totals.promised).min(size),
+            Some(available) => {
+                freed.saturating_add_signed(available).saturating_sub(totals.promised).min(size)
+            }
             None => size.saturating_sub(totals.filled),
         };
         PoolSpace { page_tokens: self.block_tokens, size, whole_size: size, available }

@@ -59,9 +59,9 @@ pub enum Report {
     Step(Vec<(Job, Event)>),
     /// It comes before the report of the step that made these changes.
     Cached(Cached),
-    /// So many blocks are free, or only cached. It comes before the report of a step that has changed
-    /// that. Without it, the worker counts what its jobs hold.
-    Available(usize),
+    /// So many blocks are free, or only cached, less those that pulls are waiting for. It comes before the
+    /// report of a step that has changed that. Without it, the worker counts what its jobs hold.
+    Available(isize),
     /// As in [`baton_protocol::Reply::CacheCopied`].
     CacheCopied(bool),
 }

@@ -6,7 +6,7 @@ use baton_lab::record::{Fate, Record};
 use baton_lab::traffic::Tenant;
 use baton_transport::FaultKind;
 
-use super::{Ask, DECODE, ENDLESS, GATEWAY, HOG, MODEST, ask, every, fleet, pause_of};
+use super::{Ask, DECODE, ENDLESS, GATEWAY, HOG, MODEST, Records, ask, every, fleet, pause_of};
 use crate::Scenario;
 use crate::faults::Harm;
 
@@ -142,4 +142,46 @@ fn no_stream_is_held_back_for_others_whose_prompts_are_still_queued() {
     assert_eq!(records.served(MODEST, 0), 100);
     let pause = records.longest_pause(HOG);
     assert!(pause < Duration::from_millis(60), "a stream was held back for {pause:?}");
+}
+
+/// Requests of all sizes up to that one, from so many tenants, of which the first ask most often.
+fn crowd(
+    mut scenario: Scenario,
+    tenants: u32,
+    most: Ask,
+    at_ms: impl Iterator<Item = u64>,
+) -> Scenario {
+    for (number, at_ms) in (0..).zip(at_ms) {
+        let luck = baton_model::mix(number) as u32;
+        let tenant = Tenant(((luck >> 8) % tenants).min((luck >> 20) % tenants) as _);
+        scenario = scenario.sending(tenant, Ask { own: most.own >> (luck % 5), ..most }, [at_ms]);
+    }
+    scenario
+}
+
+/// Streams keep outgrowing two small pools, and are sent from one to the other.
+fn with_pools_outgrown() -> Records {
+    let mut scenario = fleet(1000);
+    scenario.setup.decode = 2;
+    let most = Ask { shared: 512, ..ask(200, 1000) };
+    let records = crowd(scenario, 30, most, every(10, 500..20_000)).until(20_100);
+    records.assert_overloaded();
+    records
+}
+
+#[test]
+fn no_request_is_admitted_to_pages_that_an_earlier_pull_is_waiting_for() {
+    assert_eq!(with_pools_outgrown().0.iter().find_map(Record::failure), None);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a stream stood still")]
+    fn a_preempted_stream_goes_on_while_small_pools_are_overloaded() {
+        let records = with_pools_outgrown();
+        let pause = pause_of(records.0.iter().filter(|it| it.first_token().is_some()));
+        assert!(pause < PAUSE_MAX, "a stream stood still for {pause:?}");
+    }
 }

@@ -121,7 +121,7 @@ impl Decode {
         // Until the engine has said how many that frees.
         let held = self.streams.iter().filter(|it| is_victim(it) && it.job.is_some());
         let freed: usize = held.map(|it| self.limits.own_blocks(it)).sum();
-        self.limits.available = self.limits.available.map(|it| it + freed);
+        self.limits.available = self.limits.available.map(|it| it + freed as isize);
         self.end(now, is_victim, outbox);
     }
 
