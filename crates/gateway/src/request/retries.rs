@@ -98,6 +98,10 @@ impl Retries {
         self.progressed_at.is_some_and(|at| now - at < PROGRESS_LIFETIME)
     }
 
+    pub(super) fn has_progressed_since(&self, time: Duration) -> bool {
+        self.progressed_at >= Some(time)
+    }
+
     pub(super) fn excuse_token(&mut self, now: Duration) {
         self.excused_token_at = Some(now);
     }

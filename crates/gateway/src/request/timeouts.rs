@@ -156,6 +156,12 @@ impl Request {
         let (faults, is_progressing) = (retries.faults(), retries.is_progressing(context.awake));
         let waits_for_table = self.commits.waits_for_table();
         let is_on_its_way = match self.state {
+            // Its progress through prefill says nothing of its transfer.
+            State::Filling(_, Fill::Staged)
+                if faults > 0 && !retries.has_progressed_since(self.heard_at) =>
+            {
+                is_progressing && !context.router.are_transfers_stalled(context.now)
+            }
             State::Filling(_, Fill::Accepted | Fill::Staged) => faults == 0 || is_progressing,
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
             // Only its decode's answer, or its silence, will show whether a fault ended that stream.

@@ -174,6 +174,20 @@ fn no_request_is_admitted_to_pages_that_an_earlier_pull_is_waiting_for() {
     assert_eq!(with_pools_outgrown().0.iter().find_map(Record::failure), None);
 }
 
+/// Some retries wait in prefill's queue until just before their refusal is due.
+#[test]
+fn retries_whose_pages_are_held_again_are_refused_in_time() {
+    let mut scenario = fleet(20_000);
+    scenario.setup.decode = 4;
+    for decode in Vec::from_iter(scenario.setup.receivers()) {
+        let hold = Harm::Nic { decode, kind: FaultKind::HoldWrites, up_to_ms: None };
+        scenario = scenario.with(1000..9000, hold);
+    }
+    let records = crowd(scenario, 5, ask(16_000, 1), every(50, 500..8000)).until(8100);
+    records.assert_overloaded();
+    assert_eq!(records.0.iter().find_map(Record::failure), None);
+}
+
 mod known_issues {
     use super::*;
 
