@@ -9,10 +9,7 @@ use baton_gateway::shell::testing::LoneGateway;
 use baton_gateway::shell::{Dispatcher, GatewayShell};
 use baton_gateway::{ClientId, Cursor, Error, Update};
 use baton_protocol::table::Id;
-use baton_protocol::{
-    BodyDigest, Message, RequestKey, RequestName, Tenant, TextEncoder, TokenId, Tokenizer,
-    Vocabulary,
-};
+use baton_protocol::{BodyDigest, RequestKey, RequestName, Tenant, TokenId};
 use baton_runtime::{Driver, Secret, net};
 use baton_usage::Meter;
 use tokio::net::TcpStream;
@@ -25,10 +22,8 @@ use crate::limits::{Connection, Limits};
 use crate::parsers::Parsers;
 use crate::routes::Api;
 use crate::socket::Socket;
+use crate::test_tokenizer::Pieces;
 use crate::{ApiKeys, Catalog, CatalogEntry, Model};
-
-/// A tokenizer that reads no text. Token `n` is the `n`th of these.
-pub(crate) struct Pieces(pub(crate) Vec<Vec<u8>>);
 
 pub(crate) fn keys() -> ApiKeys {
     ApiKeys::none(Secret::new(""))
@@ -67,35 +62,6 @@ pub(crate) async fn connection_on(socket: &Socket, limits: &Arc<Limits>) -> Arc<
 pub(crate) async fn connect() -> (TcpStream, Socket, Arc<Connection>) {
     let (client, socket) = socket_pair(WriteFence::default()).await;
     (client, socket.clone(), connection_on(&socket, &Limits::new(1 << 30)).await)
-}
-
-impl Tokenizer for Pieces {
-    fn context_tokens_max(&self) -> usize {
-        0
-    }
-
-    fn render_chat(&self, _: &mut dyn Iterator<Item = Message<'_>>, _: &mut dyn FnMut(&str)) {}
-
-    fn has_token(&self, _: TokenId) -> bool {
-        false
-    }
-}
-
-impl TextEncoder for Pieces {
-    fn encode(&self, _: &str) -> Vec<TokenId> {
-        Vec::new()
-    }
-}
-
-impl Vocabulary for Pieces {
-    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(&self.0[token.0 as usize]);
-    }
-
-    /// As in Llama 2's, which has tokens of their own for letters and a space.
-    fn is_byte_token(&self, token: TokenId) -> bool {
-        matches!(self.0[token.0 as usize][..], [b'\n' | 0x80..])
-    }
 }
 
 pub(crate) fn api_of(driver: &Driver<GatewayShell>) -> Api {

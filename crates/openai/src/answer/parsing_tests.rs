@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::*;
 use crate::DIALECTS;
 use crate::dialect::{Choices, Extras, LogprobTable, Places, Usage, WantedLogprobs};
-use crate::testing::Pieces;
+use crate::test_tokenizer::Pieces;
 use crate::vllm::Marks;
 
 /// Each of these is one token. All but the first are special, and have no text.

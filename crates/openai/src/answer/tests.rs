@@ -9,7 +9,7 @@ use super::*;
 use crate::DIALECTS;
 use crate::detokenizer::{Detokenizer, unfinished_character};
 use crate::dialect::Usage;
-use crate::testing::Pieces;
+use crate::test_tokenizer::Pieces;
 
 const MODEL: &str = "a \"quoted\" model";
 
