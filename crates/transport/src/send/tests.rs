@@ -64,6 +64,22 @@ fn send_page(queue: &mut SendQueue, now: Duration, id: ConnectionId, transfer: u
     queue.batch_left(now, id);
 }
 
+/// Otherwise a gateway takes the transfer for stalled, and each retry too.
+#[test]
+fn a_page_that_takes_long_to_leave_is_reported_while_its_bytes_move() {
+    for mut queue in [SendQueue::with_lanes(8 * MIB, 64), SendQueue::new(8 * MIB)] {
+        open(&mut queue, NOW, 1, "nic", 1, Epoch::NONE);
+        let connection = ConnectionId(1);
+        assert_eq!(take(&mut queue, NOW, connection), [(TransferId(1), 0)]);
+        let progress = Event::Progress { id: TransferId(1), pages_sent: 0 };
+        let reported_at = (25..=400).step_by(25).filter(|&ms| {
+            queue.acknowledged(Duration::from_millis(ms), connection, MIB / 4);
+            queue.events().filter(|it| *it == progress).count() == 1
+        });
+        assert_eq!(Vec::from_iter(reported_at), [100, 200, 300, 400]);
+    }
+}
+
 #[test]
 fn a_retry_does_not_meet_the_stripe_that_swallowed_the_last_page() {
     let mut queue = SendQueue::new(MIB);

@@ -92,9 +92,13 @@ impl Transfer {
         self.pages_leaving -= pages;
     }
 
+    pub(super) fn pages_sent(&self) -> usize {
+        self.pages_taken - self.pages_leaving
+    }
+
     /// How many pages have left, if it is time to say so.
     pub(super) fn report_progress(&mut self, now: Duration, page_bytes: usize) -> Option<usize> {
-        let pages_sent = self.pages_taken - self.pages_leaving;
+        let pages_sent = self.pages_sent();
         if (pages_sent - self.pages_reported) * page_bytes < PROGRESS_BYTES
             && now - self.reported_at < PROGRESS_INTERVAL
         {
