@@ -116,9 +116,9 @@ impl ShardClient {
         let Some(hold) = self.holds.remove(&key) else { return false };
         hold.wait.into_iter().for_each(|it| _ = self.waits.remove(it));
         self.events.forget(key);
-        let has_appended = self.runs.free_slot(hold.slot);
+        let has_committed = self.runs.free_slot(hold.slot);
         if hold.first_open.is_some() {
-            let is_kept = hold.answer().is_some() && (hold.was_admitted || has_appended);
+            let is_kept = hold.answer().is_some() && (hold.was_admitted || has_committed);
             let was_admitted = is_kept && !hold.is_withdrawn;
             self.submit(now, Command::Close { slot: hold.slot, was_admitted }, Purpose::Nothing);
         }
@@ -158,6 +158,8 @@ impl ShardClient {
             && let Some((tokens, logprobs)) = packed::unpack(&tokens).zip(packed::unpack(&logprobs))
         {
             hold.read_at = None;
+            // What it reads may be delivered, even if it is this hold's own and its commit went unheard.
+            hold.was_admitted |= summary.length > 0 || summary.finish.is_some();
             let summary = Box::new(summary);
             self.events.push(Event::Read { key, summary, from, tokens, logprobs });
         }

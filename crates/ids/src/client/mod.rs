@@ -251,7 +251,7 @@ impl Client {
     }
 
     /// Adds any number of tokens to the run, each with as many log-probabilities, and then perhaps the
-    /// ending. `delivered` is how many of the answer's tokens a client has been sent. It counts as
+    /// ending. `delivered` is how many of the answer's tokens a client has been sent. Its commit counts as
     /// [admission](Self::keep).
     ///
     /// [`Event::Committed`], [`Event::Lost`] or [`Event::NoRoom`] follows once the table answers.

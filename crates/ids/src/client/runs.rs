@@ -62,8 +62,8 @@ struct Run {
     sent: usize,
     extras: Option<Box<Extras>>,
     is_queued: bool,
-    /// This run has, or an earlier one of the same hold.
-    has_appended: bool,
+    /// The gateway has been told of a commit of this run, or of an earlier one of the same hold.
+    has_committed: bool,
 }
 
 impl Run {
@@ -155,11 +155,11 @@ impl Runs {
         })
     }
 
-    /// Ends the slot's run, and returns whether its hold has appended anything.
+    /// Ends the slot's run, and returns whether its hold has been told of any commit.
     pub(super) fn free_slot(&mut self, slot: Slot) -> bool {
         self.free.push(slot);
         self.at(slot).stop(State::Ended);
-        mem::take(&mut self.at(slot).has_appended)
+        mem::take(&mut self.at(slot).has_committed)
     }
 }
 
@@ -195,7 +195,7 @@ impl Runs {
         if finish.is_some() {
             run.extras.get_or_insert_default().finish = finish;
         }
-        (run.delivered, run.has_appended) = (delivered, true);
+        run.delivered = delivered;
         if !mem::replace(&mut run.is_queued, true) {
             self.queue.push_back(id.slot);
         }
@@ -263,8 +263,9 @@ impl Runs {
                 Some(Rejection::Lost) => Event::Lost { slot: run.tag, run: id },
                 Some(Rejection::NoRoom) => Event::NoRoom { slot: run.tag, run: id },
             });
-            if rejection.is_some() {
-                run.stop(State::Rejected);
+            match rejection {
+                None => run.has_committed = true,
+                Some(_) => run.stop(State::Rejected),
             }
         }
     }

@@ -216,6 +216,26 @@ fn a_request_that_is_withdrawn_after_its_first_commit_frees_its_id_at_once() {
     }
 }
 
+/// Only a token that its gateway has heard of can have been delivered.
+#[test]
+fn a_commit_that_went_unheard_keeps_its_id_only_if_the_hold_has_read_it() {
+    for (has_read, result) in [(false, Ok(0)), (true, Err(Error::Conflict))] {
+        let (mut fleet, a) = (Fleet::new(3), id("a"));
+        assert_eq!(fleet.open(0, a, BODY), Ok(0));
+        fleet.gateways[0].state = State::Deaf;
+        let run = fleet.write(0, a, 0, &[7]);
+        fleet.pass(ms(1));
+        fleet.client(0).end_run(run);
+        fleet.gateways[0].state = State::Linked;
+        assert_eq!((fleet.events_after(0, ms(1)), fleet.tokens()), (vec![], vec![7]));
+        if has_read {
+            assert_eq!(fleet.read_all(0).0, [TokenId(7)]);
+        }
+        fleet.close(0, a);
+        assert_eq!(fleet.open(1, a, OTHER_BODY), result);
+    }
+}
+
 #[test]
 fn a_second_open_of_a_hold_reads_the_length_after_it_was_made() {
     let (mut fleet, a) = (Fleet::new(3), id("a"));

@@ -389,26 +389,21 @@ fn answers_that_find_no_room_in_the_table_pause_and_do_not_fail() {
     clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a refused request kept its ID")]
-    fn a_request_that_is_refused_at_its_swap_leaves_its_id_unknown() {
-        let ending_of_another_body = |is_at_its_swap: bool| {
-            let mut fleet = Fleet::new(&PAIR);
-            fleet.stalls_at_a_new_stream = is_at_its_swap;
-            fleet.stalled.extend((!is_at_its_swap).then_some(("g0", TABLE)));
-            let refused = fleet.whole("g0", &chat());
-            refused.assert_failed_with("table");
-            assert!(refused.tokens.is_empty());
-            fleet.heal();
-            fleet.run(2 * SECOND);
-            fleet.whole("g0", &chat_of("id", TokenId(10))).ending.unwrap().map_err(|it| it.code)
-        };
-        assert_eq!(ending_of_another_body(false), Ok(()), "the control");
-        let ending = ending_of_another_body(true);
-        assert_ne!(ending, Err(Code::Conflict), "a refused request kept its ID");
-        assert_eq!(ending, Ok(()));
-    }
+#[test]
+fn a_request_that_is_refused_at_its_first_commit_leaves_its_id_unknown() {
+    let ending_of_another_body = |is_at_its_commit: bool| {
+        let mut fleet = Fleet::new(&PAIR);
+        fleet.stalls_at_a_new_stream = is_at_its_commit;
+        fleet.stalled.extend((!is_at_its_commit).then_some(("g0", TABLE)));
+        let refused = fleet.whole("g0", &chat());
+        refused.assert_failed_with("table");
+        assert!(refused.tokens.is_empty());
+        fleet.heal();
+        fleet.run(2 * SECOND);
+        fleet.whole("g0", &chat_of("id", TokenId(10))).ending.unwrap().map_err(|it| it.code)
+    };
+    assert_eq!(ending_of_another_body(false), Ok(()), "the control");
+    let ending = ending_of_another_body(true);
+    assert_ne!(ending, Err(Code::Conflict), "a refused request kept its ID");
+    assert_eq!(ending, Ok(()));
 }
