@@ -207,6 +207,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A smaller source](a-smaller-source.md)
 - [Docs for users](docs-for-users.md)
 - [One outside checker](one-outside-checker.md)
+- [Earlier reproductions, run again](earlier-reproductions-run-again.md)
 
 ### Runs, the worse ones too
 

@@ -36,7 +36,6 @@ A test marked † depends on the machine and its load, and only reports whether 
 
 | Symptom | Trigger | What to do | Test |
 |---|---|---|---|
-| A few long streams pause for over a minute, while new requests are served | They lost their decode worker while other tenants overloaded prefill, and their tenant has many such streams | Add prefill workers | None. [The journal](bugs/long-streams-starve-in-an-overload.md) has the run |
 | After every replica of a shard has restarted, its streams pause for 10 s more | It takes 860,000 tokens a second, and each replica replays up to a minute of its log | Add shards | None. [The journal](id-table-snapshots.md#a-real-loss-of-power) has the runs |
 | A request freezes each vLLM twice before it is barred | It stops vLLM for over 10 s without ending it. The first time is taken for a pause | Revoke its tenant's key | None. [The journal](bugs/a-paused-vllm-barred-innocent-requests.md) has the run |
 | Clients wait for ever, with no error | Their gateway's machine loses power, so nothing closes their connections | Give clients a read timeout, or use [HAProxy](../docs/proxies.md) | `a_client_is_told_when_its_gateway_loses_power` |
@@ -93,7 +92,6 @@ In each of these, a request that should be served gets `busy`.
 | Symptom | Trigger | What to do | Test |
 |---|---|---|---|
 | The ID of a refused request gets `conflict` with a new body. It lasts until its gateway is back, or a minute after that one restarts, is retired or loses its lease | The gateway was paused or cut off just as it refused the request | Use a new ID for a new body | `a_request_that_is_refused_as_its_gateway_is_cut_off_leaves_its_id_unknown`, `nor_is_its_id_known_once_that_gateway_has_restarted` |
-| The ID of a request that got `unavailable` with no token gets `conflict` with a new body, for a minute | The ID table stalled after the request's prefill, as its gateway appended the first token. That may have been committed, so the request counts as admitted | Use a new ID for a new body | `a_request_that_is_refused_at_its_swap_leaves_its_id_unknown` |
 | An ID gets `conflict` with a new body, over 60 s after its request ended. It lasts until its gateway is back, or a minute after that one's lease ends | The gateway was paused or cut off just as the request ended, and could not report that. Or it died, and nothing has restarted in its place | Use a new ID for a new body, or retire a gateway that is gone | `an_id_is_free_after_its_minute_though_its_gateway_could_not_report_its_end`, `an_id_is_free_a_minute_after_its_gateway_has_died_for_good` |
 | A new request gets `cancelled` up to two minutes after a cancel that got no 200 | The cancel waited in a gateway that was paused for under a minute, and its minute counts from when that woke | Use a new ID | `a_cancel_that_is_read_late_and_gets_no_200_has_only_the_rest_of_its_minute` |
 | A new request ends as `cancelled`, over a minute after a cancel that got 503 | That cancel came to a gateway that had just started, and had yet to hear from the ID table. It then waited for a minute in a paused replica, or on its way there | Use a new ID, and send cancels only where `/health/cancels` passes | `a_cancel_from_a_gateway_that_has_yet_to_hear_from_the_table_ends_nothing_a_minute_later` |

@@ -280,7 +280,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The bill had other cached tokens than the answer](choices-were-billed-other-cached-tokens.md)
 - [Log-probabilities let a client beat its limit of tokens](log-probabilities-beat-the-limit.md)
 - [An idle last worker was busy for ever](an-idle-last-worker-was-busy.md)
-- [Long streams that lose their worker starve in an overload](long-streams-starve-in-an-overload.md)
+- [Long streams that seemed to starve in an overload](long-streams-starve-in-an-overload.md)
 - [What the outside check still finds](what-the-outside-check-still-finds.md)
 - [`baton usage` was slow, brittle, and short after a kill](faults-of-the-usage-sum.md)
 - [Fields that were silently ignored](fields-that-were-ignored.md)
@@ -435,7 +435,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An upgrade lost the last copy of a sampled answer](an-upgrade-lost-the-last-copy.md)
 - [Faults that were admitted, with no row](faults-that-had-no-row.md)
 - [A client that waited at a gateway with no lease](a-client-at-a-gateway-with-no-lease.md)
-- [A request that was refused at its swap kept its ID](a-request-refused-at-its-swap-kept-its-id.md)
+- [A request that was refused at its first commit kept its ID](a-request-refused-at-its-first-commit-kept-its-id.md)
 - [A decode that had been paused was slow to drain](a-paused-decode-drained-slowly.md)
 - [What fresh seeds still find](what-fresh-seeds-still-find.md)
 - [A pause that counted as a lost gateway](a-pause-that-counted-as-a-lost-gateway.md)
