@@ -1,14 +1,14 @@
 # A smaller source
 
 `git ls-files 'crates/*/src/*.rs' | xargs cat | wc -l` gave 99,040 at `b867a9ef`, and the goal was under 92,000, with the same behaviour.
-**It was missed: these cuts gave 694 lines of the 7,040.** Other changes of the same day added about 600, so the total hardly moved.
+**It was missed: these cuts gave 691 lines of the 7,040.** Other changes of the same day added about 600, so the total hardly moved.
 
 ## What each kind of cut gave
 
 | Cut | Lines | Examples |
 |---|---|---|
 | Derives in place of hand-written names, texts and defaults | 294 | `strum` and `derive_more`. They add seven packages to the build. The figure includes three functions with no caller |
-| Fixtures that unit tests had copied | 186 | A pair of sockets in six files, two stand-ins for a tokenizer, a worker's orders and its `Engine` |
+| Fixtures that unit tests had copied | 183 | A pair of sockets in six files, two stand-ins for a tokenizer, a worker's orders and its `Engine` |
 | One encoder and one sink for all dialects | 152 | Each dialect took the same arguments apart, to parse and again to write |
 | Layers with one user | 62 | Ten methods that each read or set one field. The link's backlog was generic for the old worker's sake |
 
