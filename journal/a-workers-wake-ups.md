@@ -3,8 +3,27 @@
 **The problem.** Beside 14b02db1, the main job's fleet was to cost 0.85 for a token, and a gateway of the target's shape 0.65. They were at [1.26 to 1.32, and 0.67](a-gateways-main-thread.md).
 With the one worker, workers had become the larger cost, and the target's hosts are short of packets too.
 
-**The fleet's goal was missed: 1.03 to 1.07 over HTTP/1.1, and 1.07 to 1.22 over HTTP/2. The gateway's is just met, at 0.63 to 0.65**, and was before these changes too. In one more run, on a host that was short of CPU, it was 0.77.
-Those are short runs side by side, not the three in turn that the goal names. They were made before the page index, and before that day's changes to the ID table.
+**Both goals were missed.** In turns, the main job's fleet costs 1.00 to 1.07, and that gateway 0.67 to 0.77.
+
+## Where it ended
+
+These are `quick` builds in turn, with seeds 9201 to 9203 and `--duration 100 --warmup 40 --drain 10`, not the contract's 300 s. [H, M and D](#what-each-change-gained) each had five cores of a virtual machine of 32 EPYC cores.
+Floods and agents' fleets ran on the others, with one more fleet in the new build's turns. Every run was at least 99.99% good, with no wrong token. 0fd4e4cf has that day's changes to the ID table too.
+
+| µs a token | 14b02db1 | 0fd4e4cf | Ratio |
+|---|---|---|---|
+| **H: the fleet** | 22.13; 22.62; 20.79 | 22.63; 22.70; 22.28 | **1.02; 1.00; 1.07** |
+| … its gateway | 16.48; 16.99; 15.60 | 14.23; 14.40; 14.10 | |
+| … its workers | 3.38; 3.32; 3.08 | 4.87; 4.80; 4.76 | |
+| … its replicas | 1.86; 1.91; 1.73 | 3.09; 3.08; 3.00 | |
+| … TTFT at p50, ms | 67; 68; 67 | 82; 85; 84 | |
+| M: the fleet | 11.75; 11.87; 9.88 | 11.85; 12.18; 12.21 | 1.01; 1.03; 1.24 |
+| **D: the gateway** | 6.34; 6.65; 5.72 | 4.45; 4.46; 4.42 | **0.70; 0.67; 0.77** |
+| … the workers | 4.24; 4.35; 3.79 | 5.82; 5.88; 5.68 | |
+| … the fleet | 11.67; 12.10; 10.46 | 12.14; 12.17; 11.88 | 1.04; 1.01; 1.14 |
+| … TTFT at p50, ms | 57; 57; 58 | 73; 72; 74 | |
+
+Shorter runs side by side, with four threads, had put that gateway at 0.63 to 0.65, before these changes as after them, and at 0.77 on a host that was short of CPU. They were made before the page index and the table's changes:
 
 | µs a token, [by the method below](#what-each-change-gained) | 14b02db1 | These changes |
 |---|---|---|
@@ -27,7 +46,7 @@ They were sampled by `cpu-clock`, on a machine with a load average of 100 to 230
 - **A gateway is flat.** `malloc` had about a tenth, from dozens of callers. The largest three were lists that doubled from nothing.
 
 **The floor.** Over HTTP/1.1 each token is one write, and [a bare one costs 7 µs](the-token-path.md#what-we-tried) on loopback. Baton's sends are about two thirds of a gateway's 15.5 µs, since its reader sleeps between tokens.
-With workers and replicas as cheap as those of 14b02db1, the main job would still be at about 0.92. So 0.85 needs a cheaper send, or fewer of them, and no token may be held back.
+With workers and replicas as cheap as those of 14b02db1, the main job would still be at about 0.9. So 0.85 needs a cheaper send, or fewer of them, and no token may be held back.
 
 ## What each change gained
 
@@ -66,7 +85,16 @@ The waits took 7% off workers, and a tenth off D's segments. They cost up to 1.5
 
 Its first draft listed every slot under its label. A prompt that is repeated leaves its last block each time, so one client could have built a cluster through which all others' lookups walk. The worker now only counts such duplicates.
 
-**Its gain has not been timed.** The profile suggests up to a quarter of a worker's time for agents.
+The test was 150 conversations of about 100,000 tokens, at 25 turns a second, on `--profile instant --prefill 2 --decode 7 --page-bytes 128 --pages 120000 --host-pages 1000000`. The two new builds ran at once on the same five cores, in the turns above.
+
+| | Workers' CPU, ms a turn | Prompt tokens cached, % |
+|---|---|---|
+| 14b02db1 | 18.5; 19.4; 17.7 | 96.7 in each |
+| 0fd4e4cf without `SlotTable` | 30.4; 31.2; 29.2 | 46.8; 56.3; 67.2 |
+| 0fd4e4cf | 28.1; 28.6; 26.4 | **33.8; 37.0; 24.8** |
+
+It gained 8 to 10%, though it computed more. **Why the new builds hit so much less here was not traced.** Our guess is that a pass which takes no time is never worth a fetch or a wait, and the less so the faster the worker is.
+With the `quillmark` profile, in the simulator, that trace at 3 turns a second was 95.2% cached both at b867a9ef and with `SlotTable`, and `--mix agents` 93.1% in both.
 
 ## Why the first token is later
 
@@ -94,7 +122,19 @@ So naps and the longer batch each cost 5 ms and save about 9% of a gateway, and 
 | These changes | **508; 490**; 86 |
 | … with no naps, and commits gathered for 2 ms | 44; 53; 47 |
 
-A run either keeps up or has a sixth of its cancels late. The control was on time in the run with 490 ms, so that broke P2. The last row points to the naps or the batches, but three runs do not prove it, nor say which. **It is not fixed.**
+The control was on time in the run with 490 ms, so that broke P2. These then ran for 14 s on twelve cores, beside the fleets of the turns above. Every one had void seconds. Bold runs had late cancels outside those.
+
+| | The slowest, ms |
+|---|---|
+| 14b02db1 | 238; **654**; 153; **441**; 60; 151 |
+| 0fd4e4cf | **651**; 224; **698; 281**; 110; **449** |
+| … with no naps | **457; 446**; 153; **293**; 89; 127 |
+| … with commits gathered for 2 ms | **425**; 60; 263; 203; 52; 77 |
+| At 30,000 a second: 14b02db1 | 51; 24; 28 |
+| … 0fd4e4cf | 41; 91; 78 |
+
+At 45,000 both builds are at the edge of a collapse, and the new one falls over it more often. The batches are the likelier cause: a gateway takes all of a batch's commits in one round. That is not proved, and **it is not fixed**.
+At 30,000 the new build completed 886; 2,889; 4,190 requests a second, against 3,188; 3,870; 5,153.
 
 ## What lost, or was not built
 
