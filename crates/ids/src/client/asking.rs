@@ -106,7 +106,7 @@ impl ShardClient {
 
     /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
     /// Unless its answer `is_news`, that cancel's minute may be over, so they are only refused, and only
-    /// if the table has answered nothing since they began.
+    /// if the table has answered nothing lately.
     pub(super) fn handle_looked_up(
         &mut self,
         now: Duration,
@@ -118,7 +118,8 @@ impl ShardClient {
             let id = WaitId(number - OF_A_SLOW_OPEN);
             let Some(mut wait) = self.waits.remove(id) else { continue };
             wait.looked_up_at = if is_news { now } else { wait.looked_up_at };
-            let has_answered = self.session.as_ref().is_some_and(|it| it.answered_at > wait.since);
+            let has_answered =
+                self.session.as_ref().is_some_and(|it| now < it.answered_at + LOOK_UP_INTERVAL);
             match is_cancelled && (is_news || !has_answered || !self.is_ready()) {
                 true => self.give_up(now, wait, error),
                 false => self.waits.insert(id, wait),

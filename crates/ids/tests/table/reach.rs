@@ -213,6 +213,24 @@ fn an_open_waits_no_longer_because_its_first_client_has_gone() {
     assert_eq!(fleet.events_after(0, ms(50)), revoked(id("a"), Error::TableSilent));
 }
 
+/// The table has had no leader since, so no replica's word is news.
+#[test]
+fn a_cancel_ends_a_request_that_a_waking_gateway_reads_before_an_old_outcome() {
+    let mut fleet = Fleet::new(3);
+    fleet.gateways[0].state = State::Deaf;
+    fleet.ask("earlier").unwrap();
+    fleet.pass(ms(1));
+    fleet.gateways[0].state = State::Paused;
+    assert_eq!(fleet.cancel(1, id("a")), Ok(()));
+    fleet.elect(None);
+    fleet.pass(seconds(6));
+    fleet.ask("a").unwrap();
+    fleet.pass(ms(1));
+    fleet.gateways[0].state = State::Linked;
+    let events = fleet.events_after(0, ms(180));
+    assert!(events.ends_with(&revoked(id("a"), Error::TableSilent)), "{events:?}");
+}
+
 /// Otherwise each would put a refusal off, until that came too late for a cancel that it had missed.
 #[test]
 fn links_that_break_as_soon_as_they_are_made_do_not_keep_the_table_in_reach() {
