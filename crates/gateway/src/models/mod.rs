@@ -155,7 +155,10 @@ impl Models {
             let its_own = self.find_or_add(info.served.as_ref().and_then(|it| it.name.as_deref()));
             if its_own != Some(id) {
                 self[id].router.dismiss(now, link.node);
-                self.corrections.extend(its_own.map(|it| (link.node, (member, it))));
+                if let Some(its_own) = its_own {
+                    self.corrections.insert(link.node, (member, its_own));
+                    self[its_own].router.links_to_all = false;
+                }
                 self.is_deal_due = true;
                 return false;
             }
