@@ -153,13 +153,25 @@ impl From<baton_ids::Error> for Error {
             Conflict => Self::OTHER_BODY,
             Expired => Self::EXPIRED,
             Stopping => Self::STOPPING,
-            NoRoom | TableBusy | TooManyCancels => Code::Busy.saying(error.to_string()),
+            NoRoom | TableBusy | TooManyCancels => Code::Busy.because(error.into()),
             TableSilent
             | TableSlow
             | TableRefusesIds
             | TableConfirmsNoCancel
             | GatewaySilent
-            | WasPaused => Code::Unavailable.saying(error.to_string()),
+            | WasPaused => Code::Unavailable.because(error.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_by_the_id_table_has_a_reason_for_the_log() {
+        for refusal in [baton_ids::Error::TableBusy, baton_ids::Error::TableSilent] {
+            assert_eq!(Error::from(refusal).reason(), Some(&*refusal.to_string()));
         }
     }
 }

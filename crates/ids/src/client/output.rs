@@ -98,41 +98,45 @@ pub enum Event {
 }
 
 /// Why an ID is refused, or a cancel is not confirmed. The text is fit for a client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::IntoStaticStr)]
 pub enum Error {
-    #[error("The request was cancelled.")]
+    #[strum(to_string = "The request was cancelled.")]
     Cancelled,
-    #[error("This request ID was used with another body.")]
+    #[strum(to_string = "This request ID was used with another body.")]
     Conflict,
-    #[error("The answer to this request is no longer kept. Send it under a new ID.")]
+    #[strum(to_string = "The answer to this request is no longer kept. Send it under a new ID.")]
     Expired,
-    #[error("The ID table has no room for more of this tenant's answers. Try again later.")]
+    #[strum(
+        to_string = "The ID table has no room for more of this tenant's answers. Try again later."
+    )]
     NoRoom,
-    #[error("Too many of this tenant's cancels are remembered. Try again later.")]
+    #[strum(to_string = "Too many of this tenant's cancels are remembered. Try again later.")]
     TooManyCancels,
-    #[error("The ID table does not answer. Try again, or send the request without an ID.")]
+    #[strum(
+        to_string = "The ID table does not answer. Try again, or send the request without an ID."
+    )]
     TableSilent,
-    #[error("The ID table is busy. Try again later.")]
+    #[strum(to_string = "The ID table is busy. Try again later.")]
     TableBusy,
-    #[error("The ID table has not opened this request's ID in time. Try again later.")]
+    #[strum(to_string = "The ID table has not opened this request's ID in time. Try again later.")]
     TableSlow,
-    #[error(
-        "The ID table is new, and refuses request IDs for its first minute. Send the request \
+    #[strum(
+        to_string = "The ID table is new, and refuses request IDs for its first minute. Send the request \
          without an ID, or have an operator run `baton ids confirm --none-lost`."
     )]
     TableRefusesIds,
-    #[error(
-        "The ID table is new, and confirms no cancel for one lease, though it passes them on. An \
+    #[strum(
+        to_string = "The ID table is new, and confirms no cancel for one lease, though it passes them on. An \
          operator can end that with `baton ids confirm`."
     )]
     TableConfirmsNoCancel,
-    #[error("A gateway that may have this request does not answer.")]
+    #[strum(to_string = "A gateway that may have this request does not answer.")]
     GatewaySilent,
-    #[error(
-        "This gateway has been paused, so the cancel may be for an earlier request. Send it again."
+    #[strum(
+        to_string = "This gateway has been paused, so the cancel may be for an earlier request. Send it again."
     )]
     WasPaused,
-    #[error("This gateway is stopping. Try another.")]
+    #[strum(to_string = "This gateway is stopping. Try another.")]
     Stopping,
 }
 
