@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_ids::Event;
-use baton_protocol::table::Reply;
+use baton_ids::{Error, Event, Opening};
+use baton_protocol::table::{Reply, StreamId};
 
 use crate::fleet::{Fleet, State};
 use crate::{BODY, id, ms, with};
@@ -52,6 +52,16 @@ fn tokens_merge_while_it_is_asked_for_more_appends_than_it_can_commit() {
     }
     let committed = fleet.table().tokens(id("0 799").key).len();
     assert!(committed > 450, "{committed} of 501");
+}
+
+#[test]
+fn a_resume_is_never_busy_though_its_gateway_has_too_many_commands_waiting() {
+    let mut fleet = Fleet::new(3);
+    let (now, client) = (fleet.now, fleet.client(0));
+    (0..1 << 16).for_each(|_| client.note_delivered(now, id("a").key, StreamId(0), 1));
+    assert_eq!(client.open(now, id("new"), with(BODY)), Err(Error::TableBusy));
+    let resume = Opening { is_resume: true, ..with(BODY) };
+    assert_eq!(client.open(now, id("begun"), resume), Err(Error::TableSlow));
 }
 
 #[test]
