@@ -23,7 +23,7 @@ pub struct Settings {
     /// How much of the log is kept in memory for replicas that are behind, besides as much as the table
     /// takes. One that can follow the log at all takes a copy before the log has grown by that copy's size.
     pub log_bytes_max: usize,
-    /// The log on the disk is compacted once it is as large as the snapshot, as a quarter of the table, and as this.
+    /// The log on the disk may grow to this, however small the table is.
     pub compact_after_bytes: u64,
     /// What has left the table is in no snapshot that is begun this much later.
     pub purge_within: Duration,

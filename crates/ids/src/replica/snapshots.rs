@@ -24,6 +24,9 @@ pub(super) const FOUNDING: Position = Position { term: 1, index: 1 };
 pub(super) const DISK_PER_TABLE: u64 = 4;
 const DISK_PER_LOG: u64 = 8;
 
+/// A start must replay the log, which takes several times as long as reading a snapshot of its size.
+const QUICKLY_REPLAYED_BYTES: u64 = 256 << 20;
+
 /// A replica takes the pieces of its own table this far apart, which leaves its thread and its disk to commits.
 const OWN_PIECE_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -92,9 +95,11 @@ impl Replica {
         let (settings, store) = (&self.settings, &self.store);
         // A view costs a little for each running stream, and those count by their reservations.
         let used_bytes = self.table().map_or(0, Table::used_bytes);
-        let log_bytes_max =
-            (settings.compact_after_bytes.max(store.snapshot_bytes()).max(used_bytes / 4))
-                .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
+        let size = store.snapshot_bytes().max(used_bytes / 4);
+        let log_bytes_max = size
+            .min(QUICKLY_REPLAYED_BYTES.max(size / 2))
+            .max(settings.compact_after_bytes)
+            .min(store.capacity_bytes().map_or(u64::MAX, |it| it / DISK_PER_LOG));
         // An earlier process's snapshot is taken to be due. Or else frequent restarts would keep old answers.
         let unknown = now + settings.purge_within / 2;
         let age = self.snapshot_at.map_or(unknown, |at| now.saturating_sub(at));
