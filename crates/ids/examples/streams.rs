@@ -14,11 +14,11 @@ use std::time::Duration;
 use std::{fs, mem};
 
 use anyhow::{Error, Result, ensure};
-use baton_ids::shell::{LinkEvent, ReplicaLink, keep_link};
+use baton_ids::shell::{LinkEvent, keep_link};
 use baton_ids::{Action, CancelId, Client, Error as Refusal, Event, Opening, RunId};
 use baton_protocol::table::{Beginning, Hint, Id, LeaseId, Lessee, StreamId};
 use baton_protocol::{BodyDigest, Class, Finish, NodeId, RequestKey, Tenant, TokenId, mix};
-use baton_runtime::{Driver, Mutex, Secret, Shell, single_threaded_runtime};
+use baton_runtime::{Driver, Link, Mutex, Secret, Shell, single_threaded_runtime};
 use clap::Parser;
 
 /// A gateway's streams are on several workers, whose steps end at different times.
@@ -125,7 +125,7 @@ struct Gateway {
     load: Arc<Load>,
     counts: Counts,
     client: Client,
-    links: Vec<Option<ReplicaLink>>,
+    links: Vec<Option<Link>>,
     streams: Vec<Stream>,
     opening: HashMap<RequestKey, usize>,
     /// The requests that it is checking, each with when it gives up.
@@ -319,7 +319,7 @@ impl Shell for Gateway {
         }
         for action in self.client.poll_actions(now) {
             match action {
-                Action::Send(to, call) => _ = self.links[to].as_ref().map(|it| it.send(call)),
+                Action::Send(to, call) => _ = self.links[to].as_ref().map(|it| it.send(&call)),
                 Action::HangUp(to) => self.links[to] = None,
             }
         }

@@ -91,17 +91,9 @@ impl Forecasts {
         let reports = self.by_tenant.entry(tenant).or_default();
         // A link that its gateway has given up may still deliver, after the next one has.
         if reports.get(&gateway).is_none_or(|it| it.number <= number) {
-            reports.insert(
-                gateway,
-                Report {
-                    forecast,
-                    caller: Some(caller),
-                    number,
-                    made_at,
-                    at: self.now,
-                    kept_elsewhere_for: Duration::ZERO,
-                },
-            );
+            let (caller, at, kept_elsewhere_for) = (Some(caller), self.now, Duration::ZERO);
+            let report = Report { forecast, caller, number, made_at, at, kept_elsewhere_for };
+            reports.insert(gateway, report);
         }
         let mut sum = Box::<Forecast>::default();
         for (_, report) in reports.iter().filter(|&(&other, _)| other != gateway) {
@@ -122,20 +114,12 @@ impl Forecasts {
                 break;
             }
             visited += reports.len();
-            abandoned.extend(reports.iter().filter_map(|(&gateway, report)| {
-                let (&Report { number, made_at, .. }, kept_for) =
-                    (report, report.kept_for(self.now));
-                let is_abandoned =
-                    kept_for >= ABANDONED_AFTER && report.forecast.aged(kept_for).used[0] > 0;
-                is_abandoned.then_some(Abandoned {
-                    tenant,
-                    gateway,
-                    number,
-                    made_at,
-                    kept_for,
-                    used: report.forecast.used,
-                })
-            }));
+            for (&gateway, report @ &Report { number, made_at, .. }) in reports {
+                let (kept_for, used) = (report.kept_for(self.now), report.forecast.used);
+                if kept_for >= ABANDONED_AFTER && report.forecast.aged(kept_for).used[0] > 0 {
+                    abandoned.push(Abandoned { tenant, gateway, number, made_at, kept_for, used });
+                }
+            }
         }
         abandoned
     }
@@ -147,17 +131,9 @@ impl Forecasts {
         let reports = self.by_tenant.entry(tenant).or_default();
         if reports.get(&gateway).is_none_or(|it| it.number < number) {
             let forecast = Box::new(Forecast { used, ..Forecast::default() });
-            reports.insert(
-                gateway,
-                Report {
-                    forecast,
-                    caller: None,
-                    number,
-                    made_at,
-                    at: self.now,
-                    kept_elsewhere_for: kept_for,
-                },
-            );
+            let (caller, at, kept_elsewhere_for) = (None, self.now, kept_for);
+            let report = Report { forecast, caller, number, made_at, at, kept_elsewhere_for };
+            reports.insert(gateway, report);
         }
     }
 

@@ -39,13 +39,8 @@ impl Group {
 
     fn leading(now: Duration, table: Table, settings: Settings, term: u64) -> Self {
         let mut service = Service::new(settings);
-        let standing = Standing {
-            table: table.id(),
-            term,
-            leader: Leader::Me,
-            shard: Shard::ONLY,
-            rollbacks: 0,
-        };
+        let (leader, shard) = (Leader::Me, Shard::ONLY);
+        let standing = Standing { table: table.id(), term, leader, shard, rollbacks: 0 };
         service.set_standing(now, Some(standing));
         Self { service, table, settings, term }
     }
@@ -134,9 +129,4 @@ pub fn ignore_lease(reply: &mut Reply) {
             }
         }
     }
-}
-
-/// Returns a call that plants a mistake: that table has no restrictions, whoever is missing.
-pub fn lift_restrictions(table: TableId) -> Call {
-    Call::Propose(table, Proposal::Order(0, Order::Confirm { none_lost: true }))
 }

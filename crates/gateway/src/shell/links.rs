@@ -51,7 +51,7 @@ pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
         let (secret, driver) = (driver.inspect(|shell| shell.secret.clone()), driver.clone());
         let on_event = move |event| match event {
             LinkEvent::Up(link) => driver.with(|shell, now| {
-                shell.replicas.insert(ordinal, Box::new(move |call| link.send(call)));
+                shell.replicas.insert(ordinal, Box::new(move |call| link.send(&call)));
                 shell.gateway.handle_table_up(now, ordinal);
             }),
             LinkEvent::Messages(replies) => driver.feed(|shell, now| {

@@ -10,36 +10,30 @@ use baton_protocol::table::Id;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Answers {
-    /// By the cancel's number.
-    unwritten: BTreeMap<u64, Unwritten>,
+    /// By the cancel's number, each with whether the table waits for it.
+    unwritten: BTreeMap<u64, (Id, bool)>,
     /// Those that the table waits for, and need not.
     to_report: Vec<u64>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Unwritten {
-    id: Id,
-    is_awaited: bool,
-}
-
 impl Answers {
     pub(super) fn begin(&mut self, number: u64, id: Id) {
-        self.unwritten.insert(number, Unwritten { id, is_awaited: false });
+        self.unwritten.insert(number, (id, false));
     }
 
     /// Notes that the table waits for a report of this one.
     pub(super) fn note_awaited(&mut self, number: u64) {
         match self.unwritten.get_mut(&number) {
-            Some(unwritten) => unwritten.is_awaited = true,
+            Some((_, is_awaited)) => *is_awaited = true,
             None => self.to_report.push(number),
         }
     }
 
     /// Returns its ID, if the table was waiting.
     pub(super) fn end(&mut self, number: u64) -> Option<Id> {
-        let ended = self.unwritten.remove(&number).filter(|it| it.is_awaited)?;
+        let (id, true) = self.unwritten.remove(&number)? else { return None };
         self.to_report.push(number);
-        Some(ended.id)
+        Some(id)
     }
 
     pub(super) fn has_reports(&self) -> bool {

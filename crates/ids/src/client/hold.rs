@@ -16,7 +16,8 @@ pub(super) struct Hold {
     pub(super) opened_at: Duration,
     /// What its clients have opened it with.
     pub(super) opening: Opening,
-    pub(super) grant: Grant,
+    /// None until the table has granted its body.
+    pub(super) answer: Option<AnswerNumber>,
     pub(super) was_admitted: bool,
     /// Its only client was refused after all, and was sent nothing.
     pub(super) is_withdrawn: bool,
@@ -28,15 +29,6 @@ pub(super) struct Hold {
     pub(super) read_at: Option<Duration>,
 }
 
-/// What the table has agreed to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Grant {
-    Nothing,
-    /// Cancels will find the hold, but it has no body yet.
-    Upload,
-    Body(AnswerNumber),
-}
-
 impl Hold {
     pub(super) fn new(id: Id, slot: Slot, opening: Opening) -> Self {
         Self {
@@ -44,7 +36,7 @@ impl Hold {
             slot,
             opened_at: Duration::ZERO,
             opening: Opening { body: None, ..opening },
-            grant: Grant::Nothing,
+            answer: None,
             was_admitted: false,
             is_withdrawn: false,
             first_open: None,
@@ -53,17 +45,9 @@ impl Hold {
         }
     }
 
-    /// None until the table has granted its body.
-    pub(super) fn answer(&self) -> Option<AnswerNumber> {
-        match self.grant {
-            Grant::Body(answer) => Some(answer),
-            Grant::Nothing | Grant::Upload => None,
-        }
-    }
-
     /// Where its opens wait for room.
     pub(super) fn lane(&self) -> Lane {
-        let has_begun = self.opening.is_resume || self.answer().is_some();
+        let has_begun = self.opening.is_resume || self.answer.is_some();
         if has_begun { Lane::Resumes } else { Lane::NewRequests }
     }
 

@@ -6,7 +6,7 @@ use baton_protocol::table::{AnswerNumber, Command, Id, Piece, Read, StreamId, Su
 use baton_protocol::{RequestKey, packed};
 
 use super::Opening;
-use super::hold::{Grant, Hold};
+use super::hold::Hold;
 use super::lease::Stage;
 use super::output::{Error, Event};
 use super::shard::{Purpose, ShardClient};
@@ -93,18 +93,18 @@ impl ShardClient {
         let hold = self.holds.get_mut(&key).expect("a hold's waits end with it");
         hold.wait = None;
         match result {
-            Ok(None) => hold.grant = Grant::Upload,
+            Ok(None) => hold.answer = None,
             Ok(Some(summary)) => {
-                hold.grant = Grant::Body(summary.answer);
+                hold.answer = Some(summary.answer);
                 self.events.push(Event::Opened { key, summary });
             }
-            Err(error @ Error::Conflict) if hold.answer().is_none() => {
-                (hold.grant, hold.opening.body, hold.was_admitted) = (Grant::Upload, None, false);
+            Err(error @ Error::Conflict) if hold.answer.is_none() => {
+                (hold.answer, hold.opening.body, hold.was_admitted) = (None, None, false);
                 self.events.push(Event::Refused { key, error });
             }
             // That is true of this body only, and an upload may bring another.
             Err(error @ Error::Expired) => self.events.push(Event::Refused { key, error }),
-            Err(error) if error != Error::Cancelled && hold.answer().is_some() => {
+            Err(error) if error != Error::Cancelled && hold.answer.is_some() => {
                 self.events.push(Event::Refused { key, error });
             }
             Err(error) => self.revoke(now, key, error),
@@ -118,7 +118,7 @@ impl ShardClient {
         self.events.forget(key);
         let has_committed = self.runs.free_slot(hold.slot);
         if hold.first_open.is_some() {
-            let is_kept = hold.answer().is_some() && (hold.was_admitted || has_committed);
+            let is_kept = hold.answer.is_some() && (hold.was_admitted || has_committed);
             let was_admitted = is_kept && !hold.is_withdrawn;
             self.submit(now, Command::Close { slot: hold.slot, was_admitted }, Purpose::Nothing);
         }
@@ -144,7 +144,7 @@ impl ShardClient {
 
     pub(super) fn read(&mut self, now: Duration, key: RequestKey, from: u32) {
         if let Some(hold) = self.holds.get_mut(&key)
-            && let Some(answer) = hold.answer().filter(|&it| it != AnswerNumber::default())
+            && let Some(answer) = hold.answer.filter(|&it| it != AnswerNumber::default())
             && hold.read_at.is_none_or(|at| now >= at + READ_AGAIN_AFTER)
         {
             hold.read_at = Some(now);
@@ -153,8 +153,7 @@ impl ShardClient {
     }
 
     pub(super) fn handle_piece(&mut self, Piece { key, summary, from, tokens, logprobs }: Piece) {
-        if let Some(hold) =
-            self.holds.get_mut(&key).filter(|it| it.answer() == Some(summary.answer))
+        if let Some(hold) = self.holds.get_mut(&key).filter(|it| it.answer == Some(summary.answer))
             && let Some((tokens, logprobs)) = packed::unpack(&tokens).zip(packed::unpack(&logprobs))
         {
             hold.read_at = None;

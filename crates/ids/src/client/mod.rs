@@ -210,7 +210,7 @@ impl Client {
 
     /// Whether the ID is this gateway's to serve, with the body that it has opened it with.
     pub fn has_granted_body(&self, key: RequestKey) -> bool {
-        self.shard(key).holds.get(&key).is_some_and(|it| it.answer().is_some())
+        self.shard(key).holds.get(&key).is_some_and(|it| it.answer.is_some())
     }
 
     /// Ends the hold and its run, since the last of the ID's clients has gone.
@@ -232,7 +232,7 @@ impl Client {
     pub fn begin_run(&mut self, key: RequestKey, slot: u32, position: u32) -> Option<RunId> {
         let shard = self.shard_mut(key);
         let hold = shard.holds.get(&key)?;
-        let is_granted = hold.answer().is_some() && hold.id.unlogged.is_none();
+        let is_granted = hold.answer.is_some() && hold.id.unlogged.is_none();
         is_granted.then(|| shard.runs.begin(hold.slot, slot, position))
     }
 

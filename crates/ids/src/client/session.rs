@@ -43,13 +43,13 @@ const DETOUR_AFTER: Duration = Duration::from_millis(60);
 const COPY_AFTER: Duration = Duration::from_millis(25);
 
 /// With no answer for this long, the table counts as silent.
-const SILENT_AFTER: Duration = Duration::from_secs(1);
+pub(super) const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// After so long with no outcome, only heartbeats can show that the table is in reach.
 const STALLED_AFTER: Duration = Duration::from_millis(100);
 
 /// Ten syncs of the slowest disk that is waited for. A request with no ID can still be served in time.
-const STUCK_AFTER: Duration = Duration::from_secs(3);
+pub(super) const STUCK_AFTER: Duration = Duration::from_secs(3);
 
 /// With this many commands waiting, none is added that can be refused.
 const PENDING_MAX: usize = 8 * WINDOW;
@@ -167,14 +167,9 @@ impl<T> Session<T> {
         self.pending.len() >= PENDING_MAX
     }
 
-    /// Whether it has long had no outcome.
-    pub(super) fn is_silent(&self, now: Duration) -> bool {
-        self.unanswered_since().is_some_and(|at| now > at + SILENT_AFTER)
-    }
-
-    /// Whether it has had no outcome for longer than any commit takes, as when most of the disks hang.
-    pub(super) fn is_stuck(&self, now: Duration) -> bool {
-        self.unanswered_since().is_some_and(|at| now > at + STUCK_AFTER)
+    /// Whether it has had no outcome for longer than that.
+    pub(super) fn has_waited(&self, now: Duration, time: Duration) -> bool {
+        self.unanswered_since().is_some_and(|at| now > at + time)
     }
 
     /// Whether another open would only be late, and make others so.

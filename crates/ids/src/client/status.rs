@@ -6,7 +6,7 @@ use baton_protocol::RequestKey;
 use baton_protocol::table::{LeaseId, Restrictions, TableId, TableTime};
 
 use super::lease::Stage;
-use super::session::Session;
+use super::session::{SILENT_AFTER, STUCK_AFTER, Session};
 use super::shard::ShardClient;
 use super::{Client, Error};
 
@@ -36,11 +36,7 @@ impl Client {
 
     /// How long until the gateway must end its streams, if no renewal is acknowledged.
     pub fn lease_left(&self, now: Duration) -> Option<Duration> {
-        self.shards
-            .iter()
-            .filter_map(|it| it.lease.stop_at())
-            .min()
-            .map(|at| at.saturating_sub(now))
+        Some(self.shards.iter().filter_map(|it| it.lease.stop_at()).min()?.saturating_sub(now))
     }
 }
 
@@ -135,16 +131,16 @@ impl ShardClient {
     pub(super) fn is_in_reach(&self, now: Duration) -> bool {
         self.session.as_ref().filter(|_| !self.lease.is_over()).is_some_and(|it| {
             (!it.is_stalled(now) && self.links.hears_of_a_leader(now, it.table))
-                || (!it.is_stuck(now) && self.links.reaches_a_majority(now, it.table))
+                || (!it.has_waited(now, STUCK_AFTER)
+                    && self.links.reaches_a_majority(now, it.table))
         })
     }
 
     /// Whether a command is worth sending. It is for a second after the table has gone out of reach.
     pub(super) fn is_answering(&self, now: Duration) -> bool {
-        self.session
-            .as_ref()
-            .filter(|_| !self.lease.is_over())
-            .is_some_and(|it| !it.is_overflowing() && (!it.is_silent(now) || self.is_in_reach(now)))
+        self.session.as_ref().filter(|_| !self.lease.is_over()).is_some_and(|it| {
+            !it.is_overflowing() && (!it.has_waited(now, SILENT_AFTER) || self.is_in_reach(now))
+        })
     }
 
     /// Why a request is refused that can wait no longer.

@@ -36,15 +36,11 @@ enum Damage {
     Gap,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
 enum Fault {
-    Refusal(Refusal),
-    Damage(Damage),
-}
-
-impl From<Refusal> for Fault {
-    fn from(refusal: Refusal) -> Self {
-        Self::Refusal(refusal)
-    }
+    Refusal(#[from] Refusal),
+    Damage(#[from] Damage),
 }
 
 type Files<'a> = BTreeMap<FileName, &'a [u8]>;

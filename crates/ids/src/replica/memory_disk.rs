@@ -211,18 +211,15 @@ impl MemoryDisk {
         }
     }
 
-    #[cfg(not(any(test, feature = "sabotage")))]
-    fn syncs(&mut self) -> bool {
-        true
-    }
-
     /// With no sync, the kernel still writes the files back now and then.
-    #[cfg(any(test, feature = "sabotage"))]
     fn syncs(&mut self) -> bool {
-        let syncs = self.mistake != Some(Mistake::NoSync);
-        if !syncs && (self.last_flush.is_none() || self.random.random_ratio(1, 64)) {
-            self.last_flush = Some(self.files.clone());
+        #[cfg(any(test, feature = "sabotage"))]
+        if self.mistake == Some(Mistake::NoSync) {
+            if self.last_flush.is_none() || self.random.random_ratio(1, 64) {
+                self.last_flush = Some(self.files.clone());
+            }
+            return false;
         }
-        syncs
+        true
     }
 }

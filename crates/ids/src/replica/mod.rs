@@ -284,13 +284,9 @@ impl Replica {
         }
     }
 
-    /// For how long its thread may leave messages unread, to take many at a time.
+    /// For how long a leader may leave messages unread, to take many at a time.
     pub fn nap(&self) -> Duration {
-        if self.is_leader() {
-            self.service.gathering_time() / NAPS_PER_ENTRY
-        } else {
-            Duration::ZERO
-        }
+        self.service.load.gathering_time() / NAPS_PER_ENTRY * u32::from(self.is_leader())
     }
 
     pub fn table(&self) -> Option<&Table> {
@@ -429,7 +425,8 @@ impl Replica {
         let Some(member) = self.member.as_mut().filter(|_| now >= self.propose_at) else {
             return false;
         };
-        let interval = self.service.gathering_time().max(member.sync_time() / ENTRIES_PER_SYNC_MAX);
+        let interval =
+            self.service.load.gathering_time().max(member.sync_time() / ENTRIES_PER_SYNC_MAX);
         // A leader with nothing in flight could never commit again.
         let is_idle = member.consensus.committed() == member.consensus.last().index;
         while member.consensus.can_propose()

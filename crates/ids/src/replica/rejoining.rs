@@ -91,19 +91,11 @@ impl Answers<'_> {
         let is_current = lives == *self.lives;
         // One that an operator has given up counts as empty.
         let is_given_up = trust < my_trust && !my_trust.includes(ordinal);
-        if table.is_none_or(|it| it == my_table && is_given_up) {
-            let past = Past::default();
-            return Some(Answer {
-                ordinal,
-                past,
-                has_table: false,
-                has_caught_up: false,
-                is_current,
-            });
-        }
-        let (past, has_caught_up) = (Past { term, last }, stage == Stage::CaughtUp);
-        let answer = Answer { ordinal, past, has_table: true, has_caught_up, is_current };
-        ((table, trust) == (Some(my_table), my_trust)).then_some(answer)
+        let has_table = table.is_some_and(|it| it != my_table || !is_given_up);
+        let past = if has_table { Past { term, last } } else { Past::default() };
+        let has_caught_up = has_table && stage == Stage::CaughtUp;
+        let answer = Answer { ordinal, past, has_table, has_caught_up, is_current };
+        (!has_table || (table, trust) == (Some(my_table), my_trust)).then_some(answer)
     }
 }
 

@@ -17,7 +17,7 @@ const PATIENCE_MAX: Duration = Duration::from_millis(300);
 const GATHERING_TIME_MAX: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Load {
+pub(crate) struct Load {
     share: f64,
 }
 
@@ -35,6 +35,7 @@ impl Load {
         self.part_of(PATIENCE_MAX)
     }
 
+    /// For how long proposals should gather.
     pub fn gathering_time(self) -> Duration {
         self.part_of(GATHERING_TIME_MAX)
     }

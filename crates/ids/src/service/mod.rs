@@ -54,7 +54,7 @@ pub struct Service {
     /// The number of each operator's order.
     operators: BTreeMap<CallerId, u64>,
     guesses_left: usize,
-    load: Load,
+    pub(crate) load: Load,
     /// As it was last told.
     now: Duration,
     pub(crate) forecasts: Forecasts,
@@ -213,10 +213,8 @@ impl Service {
                 }
                 if let Some((first, outcomes)) = table.and_then(|it| it.outcomes_of(batch)) {
                     let next = first + outcomes.len() as u64;
-                    self.reply(
-                        caller,
-                        Reply::Applied { table: id, first, outcomes, commit_time: Duration::ZERO },
-                    );
+                    let commit_time = Duration::ZERO;
+                    self.reply(caller, Reply::Applied { table: id, first, outcomes, commit_time });
                     if !skip_to(batch, next) {
                         return;
                     }
@@ -279,11 +277,6 @@ impl Service {
         self.load.patience() + self.lead.as_ref().map_or(Duration::ZERO, |it| it.queue.backlog())
     }
 
-    /// For how long proposals should gather. It is zero unless the table is busy.
-    pub fn gathering_time(&self) -> Duration {
-        self.load.gathering_time()
-    }
-
     pub fn has_proposals(&self) -> bool {
         self.lead.as_ref().is_some_and(|it| it.queue.is_ready())
     }
@@ -324,14 +317,10 @@ impl Service {
                     }
                 }
                 Notice::Applied(lease, first, outcomes) => {
-                    if let Some(link) =
-                        self.gateways.get(&lease).filter(|it| first < it.answers_below)
-                        && let Some(Standing { table, .. }) = self.standing
-                    {
-                        self.reply(
-                            link.caller,
-                            Reply::Applied { table, first, outcomes, commit_time },
-                        );
+                    let link = self.gateways.get(&lease).filter(|it| first < it.answers_below);
+                    if let Some((link, Standing { table, .. })) = link.zip(self.standing) {
+                        let reply = Reply::Applied { table, first, outcomes, commit_time };
+                        self.reply(link.caller, reply);
                     }
                 }
                 Notice::Operator(number, is_done) => {

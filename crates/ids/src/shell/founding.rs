@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Shard, TableId};
-use baton_runtime::{Mutex, Secret};
+use baton_runtime::{Link, Mutex, Secret};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::TIMEOUT;
-use super::links::{self, Dialler, LinkEvent, ReplicaLink};
+use super::links::{self, Dialler, LinkEvent};
 use crate::replica::{Directive, Survey, Trust};
 
 const POLL: Duration = Duration::from_millis(4);
@@ -81,7 +81,7 @@ struct Surveyor {
 
 #[derive(Default)]
 struct Contact {
-    link: Option<ReplicaLink>,
+    link: Option<Link>,
     survey: Option<Survey>,
     /// Why it has no survey.
     cause: String,
@@ -193,7 +193,7 @@ impl Surveyor {
             return Err(self.error(failure));
         }
         for link in self.contacts.lock().iter().flat_map(|it| &it.link) {
-            link.0.send(&None::<Directive>);
+            link.send(&None::<Directive>);
         }
         sleep(POLL).await;
         Ok(self.contacts.lock().iter().filter_map(|it| it.survey).collect())
@@ -201,7 +201,7 @@ impl Surveyor {
 
     fn direct(&self, directive: Directive) {
         let (Directive::Found(survey, _) | Directive::Trust(survey, _)) = directive;
-        self.contacts.lock()[survey.ordinal].link.iter().for_each(|it| it.0.send(&Some(directive)));
+        self.contacts.lock()[survey.ordinal].link.iter().for_each(|it| it.send(&Some(directive)));
     }
 
     fn only_table(&self, surveys: &[Survey]) -> io::Result<Option<TableId>> {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::table::{Call, Reply};
+use baton_protocol::table::Reply;
 use baton_runtime::{Connection, Frame, Link, OtherReplica, Purpose, Secret, TAG_BYTES, net};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
@@ -34,15 +34,6 @@ pub(super) enum Dialler {
 
 impl Dialler {
     pub async fn dial(
-        self,
-        addresses: &[String],
-        ordinal: usize,
-        secret: &Secret,
-    ) -> io::Result<Connection> {
-        self.dial_for(&addresses[ordinal], secret, purpose(ordinal, addresses.len())).await
-    }
-
-    async fn dial_for(
         self,
         address: &str,
         secret: &Secret,
@@ -79,17 +70,9 @@ impl Dialler {
     }
 }
 
-/// The sending end of a link to a replica. Dropping it hangs up.
-pub struct ReplicaLink(pub(super) Link);
-
-impl ReplicaLink {
-    pub fn send(&self, call: Call) {
-        self.0.send(&call);
-    }
-}
-
 pub enum LinkEvent<M = Reply> {
-    Up(ReplicaLink),
+    /// Dropping it hangs up.
+    Up(Link),
     Messages(Vec<M>),
     Down,
 }
@@ -118,29 +101,28 @@ pub(super) async fn keep<M: Frame>(
     mut on_event: impl FnMut(LinkEvent<M>),
     mut on_error: impl FnMut(&io::Error),
 ) {
-    let (mut back_off, mut has_worked) = (REDIAL_AFTER_MIN, false);
+    let (address, mut back_off, mut has_worked) = (&addresses[ordinal], REDIAL_AFTER_MIN, false);
     loop {
-        let mut dialled = dialler.dial(addresses, ordinal, secret).await;
+        let mut dialled = dialler.dial(address, secret, purpose(ordinal, addresses.len())).await;
         // The list's order matters only to those who vote. If its length has changed under a running
         // gateway, that must meet the new table, and exit. One that starts with a wrong length is told so.
         if let (Dialler::Client, Err(error)) = (dialler, &dialled)
             && let Some(&OtherReplica(identity)) = error.get_ref().and_then(|it| it.downcast_ref())
             && (has_worked || (identity >> 16) as usize == addresses.len())
         {
-            dialled =
-                dialler.dial_for(&addresses[ordinal], secret, Purpose::Replica(identity)).await;
+            dialled = dialler.dial(address, secret, Purpose::Replica(identity)).await;
         }
         let error = match dialled {
             Ok(connection) => {
                 let (link, pump) = Link::new();
                 has_worked = true;
-                on_event(LinkEvent::Up(ReplicaLink(link)));
+                on_event(LinkEvent::Up(link));
                 let began = Instant::now();
                 let error = pump.run(connection, |it| on_event(LinkEvent::Messages(it))).await;
                 if began.elapsed() > back_off {
                     back_off = REDIAL_AFTER_MIN;
                 }
-                net::report(&addresses[ordinal], &error);
+                net::report(address, &error);
                 on_event(LinkEvent::Down);
                 error
             }

@@ -20,7 +20,7 @@ use baton_runtime::{Connection, Driver, Link, Secret, Shell, Trouble, net, set_n
 use tokio::net::TcpListener;
 
 use self::links::Dialler;
-pub use self::links::{LinkEvent, ReplicaLink, keep_link};
+pub use self::links::{LinkEvent, keep_link};
 use self::writers::Writers;
 use crate::disk::Directory;
 use crate::replica::{Action, Directive, PeerMessage, Replica, Settings};
@@ -54,7 +54,7 @@ pub struct ReplicaShell {
     writers: Writers,
     allow_faults: bool,
     /// The links that it has dialled, by ordinal, each with the time of its last answer.
-    peers: Vec<Option<(ReplicaLink, Duration)>>,
+    peers: Vec<Option<(Link, Duration)>>,
     /// The links of gateways and operators.
     callers: HashMap<CallerId, Link>,
     logged: Option<Standing>,
@@ -74,7 +74,7 @@ pub fn start(
         tracing::warn!("--data-dir {}: {damage}, so the disk counts as empty", data_dir.display());
     }
     let replica = Replica::new(settings, rand::random(), stored).map_err(io::Error::other)?;
-    let (writers, threads) = Writers::new(directory);
+    let (writers, threads) = Writers::new();
     let driver = Driver::start(ReplicaShell {
         replica,
         settings,
@@ -87,7 +87,7 @@ pub fn start(
         small_disk: Trouble::default(),
         review_at: Duration::ZERO,
     })?;
-    let failure = threads.start(&driver)?;
+    let failure = threads.start(directory.into(), &driver)?;
     for ordinal in (0..settings.replicas).filter(|&it| it != settings.ordinal) {
         let (addresses, secret, driver) = (addresses.clone(), secret.clone(), driver.clone());
         tokio::spawn(async move {
@@ -209,7 +209,7 @@ impl Shell for ReplicaShell {
         for action in self.replica.poll_actions(now) {
             match action {
                 Action::Send(ordinal, message) => {
-                    if let Some((ReplicaLink(link), _)) = &self.peers[ordinal] {
+                    if let Some((link, _)) = &self.peers[ordinal] {
                         link.send(&message);
                     }
                 }

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::TIMEOUT;
 pub use super::founding::{Init, Trusted, init, trust};
-use super::links::Dialler;
+use super::links::{Dialler, purpose};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
@@ -64,22 +64,20 @@ async fn ask<T: Send + 'static>(
     let causes = Arc::new(baton_runtime::Mutex::new(vec![None; addresses.len()]));
     let mut tasks = JoinSet::new();
     for ordinal in super::ordinals_of(shard, addresses) {
-        let address = addresses[ordinal].clone();
-        let (secret, addresses) = (secret.clone(), addresses.to_vec());
+        let (address, secret) = (addresses[ordinal].clone(), secret.clone());
+        let purpose = purpose(ordinal, addresses.len());
         let (call, mut pick) = (call.clone(), pick.clone());
         let (found, causes) = (found.clone(), causes.clone());
         tasks.spawn(async move {
             loop {
-                let dialled = Dialler::Client.dial(&addresses, ordinal, &secret).await;
+                let dialled = Dialler::Client.dial(&address, &secret, purpose).await;
                 causes.lock()[ordinal] =
                     dialled.as_ref().err().map(|it| format!("; {address}: {it}"));
                 if let Ok(connection) = dialled {
                     let (link, pump) = Link::new();
                     let deliver = |replies: Vec<Reply>| {
-                        replies
-                            .into_iter()
-                            .filter_map(&mut pick)
-                            .for_each(|it| _ = found.try_send(it));
+                        let picked = replies.into_iter().filter_map(&mut pick);
+                        picked.for_each(|it| _ = found.try_send(it));
                     };
                     tokio::select! {
                         _ = pump.run(connection, deliver) => {}

@@ -14,21 +14,18 @@ use crate::disk::{Directory, Kind, Write};
 
 const FAULT_POLL: Duration = Duration::from_millis(2);
 
+/// The last fault that was injected, and when.
+type Fault = Arc<Mutex<Option<(DiskFault, Instant)>>>;
+
 /// Each thread has one write at a time.
 pub(super) struct Writers {
     log: SyncSender<Write>,
     snapshots: SyncSender<Write>,
-    shared: Arc<Shared>,
+    fault: Fault,
 }
 
 /// The threads, before they have a replica to report to.
-pub(super) struct Threads([(&'static str, Receiver<Write>); 2], Arc<Shared>);
-
-struct Shared {
-    directory: Directory,
-    /// The last one that was injected, and when.
-    fault: Mutex<Option<(DiskFault, Instant)>>,
-}
+pub(super) struct Threads([(&'static str, Receiver<Write>); 2], Fault);
 
 /// Makes every sync take `sync_ms`, for the next `for_ms`. One that would take longer hangs until then.
 #[derive(Clone, Copy, Deserialize)]
@@ -39,11 +36,11 @@ pub(super) struct DiskFault {
 }
 
 impl Writers {
-    pub fn new(directory: Directory) -> (Self, Threads) {
+    pub fn new() -> (Self, Threads) {
         let [(log, logs), (snapshots, chunks)] = [sync_channel(1), sync_channel(1)];
-        let shared = Arc::new(Shared { directory, fault: Mutex::new(None) });
-        let threads = Threads([("log", logs), ("snapshots", chunks)], shared.clone());
-        (Self { log, snapshots, shared }, threads)
+        let writers = Self { log, snapshots, fault: Fault::default() };
+        let threads = Threads([("log", logs), ("snapshots", chunks)], writers.fault.clone());
+        (writers, threads)
     }
 
     pub fn submit(&self, write: Write) {
@@ -53,7 +50,7 @@ impl Writers {
     }
 
     pub fn slow_down(&self, fault: DiskFault) {
-        *self.shared.fault.lock() = Some((fault, Instant::now()));
+        *self.fault.lock() = Some((fault, Instant::now()));
     }
 }
 
@@ -61,20 +58,21 @@ impl Threads {
     /// The future resolves once a write has failed.
     pub fn start(
         self,
+        directory: Arc<Directory>,
         driver: &Driver<ReplicaShell>,
     ) -> io::Result<impl Future<Output = io::Error> + use<>> {
         let (failed, mut failures) = tokio::sync::mpsc::channel(1);
         for (name, writes) in self.0 {
-            let (shared, driver, failed) = (self.1.clone(), driver.clone(), failed.clone());
+            let (fault, directory) = (self.1.clone(), directory.clone());
+            let (driver, failed) = (driver.clone(), failed.clone());
             thread::Builder::new().name(name.into()).spawn(move || {
                 for write in writes {
-                    shared.suffer_fault();
-                    match shared.directory.write(&write) {
-                        Ok(it) => {
-                            driver.post(move |shell, now| shell.replica.handle_written(now, it))
-                        }
+                    suffer(&fault);
+                    let written = match directory.write(&write) {
+                        Ok(written) => written,
                         Err(error) => return drop(failed.try_send(error)),
-                    }
+                    };
+                    driver.post(move |shell, now| shell.replica.handle_written(now, written));
                 }
             })?;
         }
@@ -82,15 +80,13 @@ impl Threads {
     }
 }
 
-impl Shared {
-    fn suffer_fault(&self) {
-        let began = Instant::now();
-        let is_slow = |(DiskFault { sync_ms, for_ms }, since): (DiskFault, Instant)| {
-            began.elapsed() < Duration::from_millis(sync_ms)
-                && since.elapsed() < Duration::from_millis(for_ms)
-        };
-        while { *self.fault.lock() }.is_some_and(is_slow) {
-            thread::sleep(FAULT_POLL);
-        }
+fn suffer(fault: &Fault) {
+    let began = Instant::now();
+    let is_slow = |(DiskFault { sync_ms, for_ms }, since): (DiskFault, Instant)| {
+        began.elapsed() < Duration::from_millis(sync_ms)
+            && since.elapsed() < Duration::from_millis(for_ms)
+    };
+    while { *fault.lock() }.is_some_and(is_slow) {
+        thread::sleep(FAULT_POLL);
     }
 }

@@ -3,7 +3,6 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use baton_protocol::packed::Packed;
 use baton_protocol::table::{
     AnswerNumber, Append, Beginning, Extras, Hint, LeaseId, Slot, Summary, Unbilled,
 };
@@ -50,17 +49,6 @@ pub(super) struct Answer {
     score_bytes: Option<NonZeroU32>,
 }
 
-/// All that plain appends change in an answer, but for the bytes that they add to its log.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Mark {
-    pub(super) log_bytes: usize,
-    logprobs_per_token: u8,
-    score_bytes: Option<NonZeroU32>,
-    writer: Option<Run>,
-    grew_at: Duration,
-    delivered: u32,
-}
-
 /// One attempt, by one hold, to extend a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(super) struct Run {
@@ -91,25 +79,11 @@ impl Answer {
         }
     }
 
-    pub(super) fn mark(&self) -> Mark {
-        let Self { logprobs_per_token, score_bytes, writer, grew_at, delivered, .. } = *self;
-        let log_bytes = self.log.len();
-        Mark { log_bytes, logprobs_per_token, score_bytes, writer, grew_at, delivered }
-    }
-
-    /// As it was at that mark, but with no log.
-    pub(super) fn at(&self, mark: Mark) -> Self {
-        let Mark { logprobs_per_token, score_bytes, writer, grew_at, delivered, .. } = mark;
-        let (log, beginning, hint) = (Vec::new(), self.beginning.clone(), self.hint.clone());
+    pub(super) fn without_log(&self) -> Self {
         Self {
-            log,
-            beginning,
-            hint,
-            logprobs_per_token,
-            score_bytes,
-            writer,
-            grew_at,
-            delivered,
+            log: Vec::new(),
+            beginning: self.beginning.clone(),
+            hint: self.hint.clone(),
             ..*self
         }
     }
@@ -245,19 +219,6 @@ impl Answer {
             piece.chunks(size).map(|it| it.split_at(TOKEN_BYTES)).unzip();
         (tokens.concat(), [scores, &logprobs.concat()].concat())
     }
-}
-
-/// Its log's tokens, and then those of its `tail`.
-pub(super) fn tokens_of(
-    answer: Option<&Answer>,
-    tail: Vec<u8>,
-) -> impl ExactSizeIterator<Item = TokenId> {
-    let (log, size) =
-        answer.map_or((&[][..], TOKEN_BYTES), |it| (it.parts().1, it.bytes_per_token()));
-    (0..log.len() + tail.len()).step_by(size).map(move |at| {
-        let it = at.checked_sub(log.len()).map_or_else(|| &log[at..], |at| &tail[at..]);
-        TokenId::unpack([it[0], it[1], it[2], it[3]])
-    })
 }
 
 /// How many tokens it has, its prompt's scores, and its tokens' log-probabilities. `None` if it lacks scores that it names.

@@ -49,15 +49,10 @@ impl Lease {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Held {
     places: Vec<Option<Place>>,
-    count: u64,
     cancelled: BTreeSet<Slot>,
 }
 
 impl Held {
-    pub(super) fn len(&self) -> u64 {
-        self.count
-    }
-
     pub(super) fn get(&self, Slot(slot): Slot) -> Option<Place> {
         *self.places.get(slot as usize)?
     }
@@ -73,17 +68,15 @@ impl Held {
     pub(super) fn insert(&mut self, slot: Slot, place: Place, is_cancelled: bool) {
         let index = slot.0 as usize;
         self.places.resize(self.places.len().max(index + 1), None);
-        self.count += u64::from(self.places[index].replace(place).is_none());
+        self.places[index] = Some(place);
         if is_cancelled {
             self.cancelled.insert(slot);
         }
     }
 
     pub(super) fn remove(&mut self, slot: Slot) -> Option<Place> {
-        let place = self.places.get_mut(slot.0 as usize)?.take()?;
-        self.count -= 1;
         self.cancelled.remove(&slot);
-        Some(place)
+        self.places.get_mut(slot.0 as usize)?.take()
     }
 }
 

@@ -40,7 +40,7 @@ use baton_protocol::table::{
     AnswerNumber, Batch, Command, LeaseId, LeaseStatus, Outcome, Piece, Proposal, Read, Reply,
     Restrictions, Status, Summary, TableId, TableTime, Unbilled,
 };
-use baton_protocol::{BodyDigest, RequestKey, TokenId};
+use baton_protocol::{BodyDigest, RequestKey, TokenId, packed};
 use minicbor::{Decode, Encode};
 
 pub(crate) use self::ages::age;
@@ -226,7 +226,7 @@ impl Table {
             lessee: it.lessee.clone(),
             renewed_at: it.renewed_at,
             silent_for: self.head.now - it.renewed_at,
-            held: it.held.len(),
+            held: it.held.iter().count() as u64,
         };
         Status {
             table: self.id,
@@ -247,8 +247,9 @@ impl Table {
 
     /// The ID's committed tokens.
     pub fn tokens(&self, key: RequestKey) -> impl ExactSizeIterator<Item = TokenId> {
-        let tail = self.answer(key).map(|it| self.records.tails.of(it).tokens().to_vec());
-        answer::tokens_of(self.answer(key), tail.unwrap_or_default())
+        let answer = self.answer(key).map(|it| it.number).unwrap_or_default();
+        let piece = self.read(Read { key, answer, from: 0 }, usize::MAX);
+        piece.and_then(|it| packed::unpack(&it.tokens)).unwrap_or_default().into_iter()
     }
 
     pub fn is_cancelled(&self, key: RequestKey) -> bool {

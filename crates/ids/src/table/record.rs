@@ -7,7 +7,7 @@ use baton_protocol::{RequestKey, Tenant};
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
 
-use super::answer::{Answer, Mark};
+use super::answer::Answer;
 use crate::MEMORY;
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -66,16 +66,13 @@ impl Record {
         }
     }
 
-    pub(super) fn mark(&self) -> Option<Mark> {
-        self.answer.as_ref().map(Answer::mark)
+    pub(super) fn log(&self) -> &[u8] {
+        self.answer.as_ref().map_or(&[], |it| &it.log)
     }
 
-    /// As it was at that mark, with its log apart.
-    pub(super) fn at(&self, mark: Option<Mark>) -> (Self, &[u8]) {
-        let marked = self.answer.as_ref().zip(mark);
-        let (answer, log) =
-            marked.map(|(it, mark)| (it.at(mark), &it.log[..mark.log_bytes])).unzip();
-        (Self { answer, holders: self.holders.clone(), ..*self }, log.unwrap_or_default())
+    pub(super) fn without_log(&self) -> Self {
+        let answer = self.answer.as_ref().map(Answer::without_log);
+        Self { answer, holders: self.holders.clone(), ..*self }
     }
 
     /// Its answer, if that has begun and has not been cancelled.

@@ -19,7 +19,6 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Settings;
-use super::answer::Mark;
 use super::record::Record;
 use super::room::{Charge, RECORD_BYTES, Room};
 use super::tails::Tails;
@@ -27,7 +26,6 @@ use super::tombstones::Tombstones;
 use super::views::Views;
 use crate::MEMORY;
 
-/// Records lie in pages, so that growth never moves them all.
 const PAGE_RECORDS: usize = 256;
 
 const PREFETCHED_TOGETHER: usize = 32;
@@ -42,10 +40,19 @@ const FORGOTTEN_PER_COMMAND_MAX: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Place(NonZeroU32);
 
-impl Place {
-    fn page_and_index(self) -> (usize, usize) {
-        let number = self.0.get() as usize - 1;
-        (number / PAGE_RECORDS, number % PAGE_RECORDS)
+/// Records lie in pages, so that growth never moves them all.
+#[derive(Clone, Debug, Default)]
+struct Pages(Vec<Box<[Option<Record>]>>);
+
+impl Pages {
+    fn cell(&self, place: Place) -> &Option<Record> {
+        let number = place.0.get() as usize - 1;
+        &self.0[number / PAGE_RECORDS][number % PAGE_RECORDS]
+    }
+
+    fn cell_mut(&mut self, place: Place) -> &mut Option<Record> {
+        let number = place.0.get() as usize - 1;
+        &mut self.0[number / PAGE_RECORDS][number % PAGE_RECORDS]
     }
 }
 
@@ -86,17 +93,26 @@ impl Footprint {
     }
 }
 
-/// What a view keeps of a record. Every running stream grows within one decode step, so that must cost little.
+/// What a view keeps of a record, which has no log.
 #[derive(Clone, Debug)]
-pub(super) enum Earlier {
-    /// It has only had appends since.
-    Marked(Option<Mark>),
-    Whole(Box<(Record, Vec<u8>)>),
+pub(super) struct Earlier(Record, EarlierLog);
+
+#[derive(Clone, Debug)]
+enum EarlierLog {
+    /// It has only grown since, from that many bytes.
+    Start(usize),
+    Whole(Vec<u8>),
+}
+
+impl Earlier {
+    fn of(record: &Record) -> Option<Box<Self>> {
+        Some(Box::new(Self(record.without_log(), EarlierLog::Start(record.log().len()))))
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
-    pages: Vec<Box<[Option<Record>]>>,
+    pages: Pages,
     free: Vec<Place>,
     /// A B-tree, since it never stops to grow, and has an ID's choices side by side.
     places: BTreeMap<RequestKey, Place>,
@@ -107,7 +123,7 @@ pub(super) struct Records {
     pub(super) tails: Tails,
     pub(super) tombstones: Tombstones,
     pub(super) room: Room,
-    pub(super) views: Views<RequestKey, Earlier>,
+    pub(super) views: Views<RequestKey, Box<Earlier>>,
     pub(super) views_begun: u32,
 }
 
@@ -127,55 +143,38 @@ impl Records {
 
     /// Its answer may lack a [tail](super::tails), which any access that is mutable gives it.
     pub(super) fn at(&self, place: Place) -> &Record {
-        let (page, index) = place.page_and_index();
-        self.pages[page][index].as_ref().expect("a place goes with its record")
+        self.pages.cell(place).as_ref().expect("a place goes with its record")
     }
 
     pub(super) fn prefetch(&self, place: Place) {
-        let (page, index) = place.page_and_index();
-        prefetch(&self.pages[page][index]);
+        prefetch(self.pages.cell(place));
     }
 
-    /// For a change of its [mark](Record::mark) that leaves its charge as it is. Any other needs [`Self::update`].
+    /// For a change that shortens no log, and leaves its charge as it is. Any other needs [`Self::update`].
     pub(super) fn at_mut(&mut self, place: Place) -> &mut Record {
-        let (page, index) = place.page_and_index();
-        let record = self.pages[page][index].as_mut().expect("a place goes with its record");
+        let record = self.pages.cell_mut(place).as_mut().expect("a place goes with its record");
         if mem::replace(&mut record.views_begun, self.views_begun) != self.views_begun {
-            self.views.keep(record.key, || Some(Earlier::Marked(record.mark())), |_| ());
+            self.views.keep(record.key, || Earlier::of(record), |_| ());
         }
         record.answer.iter_mut().for_each(|it| self.tails.end(it));
         record
     }
 
     pub(super) fn begin_tail(&mut self, place: Place) {
-        let (page, index) = place.page_and_index();
-        self.pages[page][index]
-            .iter()
-            .flat_map(|it| &it.answer)
-            .for_each(|it| self.tails.begin(it));
+        self.pages.cell(place).iter().flat_map(|it| &it.answer).for_each(|it| self.tails.begin(it));
     }
 
     /// For any change.
     fn keep_whole(&mut self, place: Place) -> &mut Record {
-        let (page, index) = place.page_and_index();
-        let record = self.pages[page][index].as_mut().expect("a place goes with its record");
-        self.views.keep(
-            record.key,
-            || Some(Earlier::Marked(record.mark())),
-            |earlier| {
-                if let Earlier::Marked(mark) = *earlier {
-                    let (record, log) = record.at(mark);
-                    *earlier = Earlier::Whole(Box::new((record, log.to_vec())));
-                }
-            },
-        );
+        let record = self.pages.cell_mut(place).as_mut().expect("a place goes with its record");
+        let copy_log = |earlier: &mut Box<Earlier>| {
+            if let EarlierLog::Start(bytes) = earlier.1 {
+                earlier.1 = EarlierLog::Whole(record.log()[..bytes].to_vec());
+            }
+        };
+        self.views.keep(record.key, || Earlier::of(record), copy_log);
         record.answer.iter_mut().for_each(|it| self.tails.end(it));
         record
-    }
-
-    fn cell(&mut self, place: Place) -> &mut Option<Record> {
-        let (page, index) = place.page_and_index();
-        &mut self.pages[page][index]
     }
 
     /// In the order of their keys.
@@ -207,10 +206,12 @@ impl Records {
     ) -> impl Iterator<Item = (Record, &[u8])> {
         let current = self.places.range((start, Bound::Unbounded));
         let viewed = self.views.read(reader, start, current.map(|(&key, &it)| (key, self.at(it))));
-        viewed.filter_map(|(_, current, earlier)| match earlier {
-            None => current.map(|it| it.at(it.mark())),
-            Some(Earlier::Marked(mark)) => current.map(|it| it.at(*mark)),
-            Some(Earlier::Whole(it)) => Some((it.0.clone(), &it.1[..])),
+        viewed.filter_map(|(_, current, earlier)| match earlier.map(|it| &**it) {
+            None => current.map(|it| (it.without_log(), it.log())),
+            Some(Earlier(it, EarlierLog::Start(end))) => {
+                Some((it.clone(), &current?.log()[..*end]))
+            }
+            Some(Earlier(it, EarlierLog::Whole(log))) => Some((it.clone(), &log[..])),
         })
     }
 
@@ -225,16 +226,16 @@ impl Records {
     /// Adds a record whose key has none.
     pub(super) fn insert(&mut self, record: Record) -> Place {
         if self.free.is_empty() {
-            let first = self.pages.len() * PAGE_RECORDS + 1;
+            let first = self.pages.0.len() * PAGE_RECORDS + 1;
             let numbers = (first..first + PAGE_RECORDS).rev();
             self.free.extend(numbers.filter_map(|it| NonZeroU32::new(it as u32).map(Place)));
-            self.pages.push(vec![None; PAGE_RECORDS].into());
+            self.pages.0.push(vec![None; PAGE_RECORDS].into());
         }
         let place = self.free.pop().expect("a page has just been added");
         let footprint = Footprint::of(&record);
         self.views.keep(record.key, || None, |_| ());
         self.places.insert(record.key, place);
-        *self.cell(place) = Some(record);
+        *self.pages.cell_mut(place) = Some(record);
         self.reindex(place, Footprint::default(), footprint);
         place
     }
@@ -284,7 +285,7 @@ impl Records {
         self.reindex(place, Footprint::of(self.at(place)), Footprint::default());
         let key = self.keep_whole(place).key;
         self.places.remove(&key);
-        *self.cell(place) = None;
+        *self.pages.cell_mut(place) = None;
         self.free.push(place);
     }
 

@@ -29,6 +29,16 @@ impl World {
         longest
     }
 
+    /// Proposes so many commands that do nothing, from that number on.
+    fn propose_closes(&mut self, to: usize, lease: u64, first: u64, count: usize) -> Batch {
+        let commands = vec![Command::Close { slot: Slot(0), was_admitted: false }; count];
+        let lease = LeaseId::new(lease);
+        let batch = Batch { lease, acknowledged: first, first, commands, sent_at: None };
+        self.replica_mut(to)
+            .handle_call(GATEWAY.0, Call::Propose(TABLE, Proposal::Batch(batch.clone())));
+        batch
+    }
+
     fn hang(&mut self, ordinal: usize) {
         self.machines[ordinal].disk.hangs_until = ms(NEVER);
     }
@@ -162,13 +172,7 @@ fn a_leader_waits_for_followers_that_its_own_entries_keep_busy() {
     world.run(1_000);
     let [leader, followers @ ..] = world.leader_first::<3>();
     let standing = world.replica(leader).standing();
-    for lease in (10..30).map(LeaseId::new) {
-        let commands = vec![Command::Close { slot: Slot(0), was_admitted: false }; 1000];
-        let batch = Batch { lease, acknowledged: 0, first: 0, commands, sent_at: None };
-        world
-            .replica_mut(leader)
-            .handle_call(GATEWAY.0, Call::Propose(TABLE, Proposal::Batch(batch)));
-    }
+    (10..30).for_each(|lease| _ = world.propose_closes(leader, lease, 0, 1000));
     followers.into_iter().for_each(|it| world.machines[it].runs_at = world.now + 100);
     assert!(!world.run_while_not(1_000, |it| it.replica(leader).standing() != standing));
 }
@@ -181,20 +185,13 @@ fn slow_syncs_do_not_cap_the_rate_of_commands() {
     let [leader] = world.leader_first();
     // 120 gateways send a thousand commands a second each.
     let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
-    let leases = || (10..130).map(LeaseId::new);
-    let propose = |world: &mut World, proposal| {
-        world.replica_mut(leader).handle_call(GATEWAY.0, Call::Propose(TABLE, proposal));
-    };
-    leases()
-        .for_each(|lease| propose(&mut world, Proposal::Acquire { lease, lessee: lessee.clone() }));
+    for lease in (10..130).map(LeaseId::new) {
+        let acquire = Proposal::Acquire { lease, lessee: lessee.clone() };
+        world.replica_mut(leader).handle_call(GATEWAY.0, Call::Propose(TABLE, acquire));
+    }
     let mut last = None;
     for first in (0..2_000).step_by(10) {
-        let close = Command::Close { slot: Slot(0), was_admitted: false };
-        for lease in leases() {
-            let commands = vec![close.clone(); 10];
-            let batch = Batch { lease, acknowledged: first, first, commands, sent_at: None };
-            propose(&mut world, Proposal::Batch(last.insert(batch).clone()));
-        }
+        last = (10..130).map(|lease| world.propose_closes(leader, lease, first, 10)).last();
         world.run(10);
     }
     let last = last.unwrap();
@@ -207,10 +204,7 @@ fn a_busy_table_keeps_its_leader_though_threads_are_late_and_soon_replaces_a_dea
     let [leader, followers @ ..] = world.leader_first::<3>();
     let standing = world.replica(leader).standing();
     for round in 0..800 {
-        let commands = vec![Command::Close { slot: Slot(0), was_admitted: false }; 1200];
-        let (lease, sent_at) = (LeaseId::new(10 + round), None);
-        let batch = Proposal::Batch(Batch { lease, acknowledged: 0, first: 0, commands, sent_at });
-        world.replica_mut(leader).handle_call(GATEWAY.0, Call::Propose(TABLE, batch));
+        world.propose_closes(leader, 10 + round, 0, 1200);
         let late = match round {
             400 => &[leader][..],
             600 => &followers,
