@@ -72,6 +72,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Who gets the ID table's room](room-in-the-table.md)
 - [Shards, and what a token costs one](id-table-shards.md)
 - [Snapshots that stop nobody, and what one shard carries](id-table-snapshots.md)
+- [A busy shard](a-busy-shard.md)
 - [A request's parts, and one word for each thing](a-requests-parts.md)
 - [The ID table's replicas](id-table-replicas.md)
 - [The ID table's disk](id-table-disk.md)

@@ -3,6 +3,7 @@
 [One table](table.md) has each bug, how it was found, and the commit that mended it. These, from round 4, have entries of their own.
 
 - [A proxy that took gateways out](a-proxy-that-took-gateways-out.md)
+- [An overloaded shard kept losing its leader](an-overloaded-shard-kept-losing-its-leader.md)
 - [A proxy that one address filled](a-proxy-that-one-address-filled.md)
 - [A proxy that dropped cancels](a-proxy-that-dropped-cancels.md)
 - [A proxy that restarted deadlines](a-proxy-that-restarted-deadlines.md)
