@@ -87,7 +87,28 @@ Reading the files on two threads gained nothing that we could measure: 0.31 and 
 
 ## Correlated faults
 
-STRESS
+A stress test of 14b02db1 had lost about 300 answers in a power cut. We ran its scripts again: three zones, three gateways, five replicas and six workers, at 60 requests a second, with an ID on each.
+Replicas now get a disk and `init`, and a loss of power removes their proofs. The fake model's `--sampled` took the place of the stand-in engine, so the client accepts any of its four draws. The two scripts that need an engine or a renderer kept the stand-in, which was given today's link.
+
+**In all twelve events there was no lost answer, second text, second bill, wrong token or cancelled ID served** (b6407a22's table, three runs at a time). Those runs were starved, and refused requests throughout. Five ran again, one at a time:
+
+| Event | Down for, s | The last first try failed at, s | The last cancel got 503 at, s | Lost, second texts, billed twice | Void seconds |
+|---|---|---|---|---|---|
+| Replicas killed | 1 | 7 | 7 | 0 | 104 |
+| Replicas stopped | 1 | 1 | 1 | 0 | 72 |
+| Replicas and a gateway killed | 1 | 1 | 1 | 0 | 75 |
+| The fleet killed | 1 | 3 | none did | 0 | 98 |
+| The fleet without power | 10 | 10 | 10 | 0 | 79 |
+
+**These timings are void**, since the control was late in most seconds: the client waited for its core longer than it ran. The first row is 6 s after the return, and was not traced. In another run of it the last failure came at 1.2 s, and one cancel got 503 at 6.4 s.
+
+| Script | Result | Its control |
+|---|---|---|
+| A blip of 1.5 s | 0 of 171 streams ended, and 0 of 173 unsampled | 0 of 187 |
+| `baton up` restarts | The resume got 200 | The same |
+| A prompt that nobody had sent | None of four was billed as cached. After cuts of 1.8 and 2.1 s the other two got `busy` | None of six |
+| One gateway's renderer dies | 1 of 461 first tries failed | 0 of 446 |
+| Twice the peak, on seven busy cores | 117 answers a second with the stand-in and 130 with `--sampled`, and no pause over 3 s | 133 |
 
 ## What shows the rest of the table's goals
 
