@@ -2,7 +2,7 @@
 
 **The problem.** [At 1.7 million tokens a second](id-table-snapshots.md#the-runs) a shard's leaders kept changing, and after a power cut at half of that its streams paused for 10 to 13 s. The goals were an eighth of the target on one shard, and service within 5 s.
 
-**An overloaded shard now keeps its leader, and a replay takes about half the CPU. Neither goal is shown to be met.** Every run here was on a virtual Xeon with a load of 100 to 260 on its 32 cores.
+**An overloaded shard now keeps its leader, and a replay takes about half the CPU. But a power cut still paused streams for 12 s, and an eighth of the target has not been run.** Every run here was on a virtual Xeon with a load of 100 to 260 on its 32 cores.
 A process waited for its core about as long as it ran, and a miss in the cache took 83 ns even for a bare vector. The generator could not offer 1.7 million tokens a second. So compare only figures of one row, and expect none of them elsewhere.
 
 "Before" is b867a9ef. Replicas were a small program around `shell::start`, with `baton`'s allocator and thin LTO, all on one disk. The load was [`streams`](../crates/ids/examples/streams.rs), with 48 gateways. Each figure is one run unless it says otherwise.
@@ -82,7 +82,11 @@ All five were killed at 80 s of that run. Their proofs were removed, and their f
 | Checked, and lost | 2,512, and 0 | 2,278, and 0 |
 
 Every replica must read its disk before any may vote, and then the first to replay its log leads. The snapshots were only 135 to 186 MB, and a full shard's are four times that.
-So a log is now compacted at half of a large snapshot's size, and not at the whole of it. By arithmetic that halves the longest replay, and raises a sixteenth's writes from 27 to about 40 MB/s. **No run had a snapshot of over 256 MiB, where that begins.**
+So a log is now compacted at half of a large snapshot's size, and not at the whole of it. By arithmetic that halves the longest replay, and raises a sixteenth's writes from 27 to about 40 MB/s.
+
+**At full size the goal is missed.** With that change, five replicas carried 850,000 tokens a second for 195 s, with `--memory 2560MiB`. There was no election and no refusal, commits took 15 to 19 ms at p50, and 2.3% of cancels were not confirmed in time. The leader's thread was 60 to 70% busy.
+At the cut they had snapshots of 570 to 620 MB, and logs of 190 to 370. **Reading took 7 s, the first replay 4 s more, and streams paused for 12.3 s.** Of 8,150 checks none found a loss. All five read one cold disk at once, but their threads were about 70% busy. The old build was not run at this size here.
+So the reading now costs more than the replay. The next thing to try is to let a replica vote before it has absorbed its snapshot, and to absorb that on several threads.
 Reading the files on two threads gained nothing that we could measure: 0.31 and 0.65 s, against 0.87 and 0.27.
 
 ## Correlated faults
@@ -109,6 +113,7 @@ Replicas now get a disk and `init`, and a loss of power removes their proofs. Th
 | A prompt that nobody had sent | None of four was billed as cached. After cuts of 1.8 and 2.1 s the other two got `busy` | None of six |
 | One gateway's renderer dies | 1 of 461 first tries failed | 0 of 446 |
 | Twice the peak, on seven busy cores | 117 answers a second with the stand-in and 130 with `--sampled`, and no pause over 3 s | 133 |
+| The same on three | 73 with the stand-in, and no such pause | 117 |
 
 ## What shows the rest of the table's goals
 
