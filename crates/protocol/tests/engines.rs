@@ -13,6 +13,7 @@ fn an_engine_is_known_by_its_weights_or_else_by_its_layout() {
             itl_objective: Default::default(),
             capabilities: Default::default(),
             host_tokens: None,
+            location: None,
             served: None,
             weights,
         };

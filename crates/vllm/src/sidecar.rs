@@ -399,6 +399,7 @@ impl<M: Memory> Sidecar<M> {
             pool_tokens: 0,
             page_bytes: None,
             host_tokens: None,
+            location: None,
             served: None,
             weights: None,
             itl_objective: Default::default(),

@@ -29,6 +29,7 @@ fn list(gateway: &mut Lone, nodes: &[(&str, Role)], capabilities: Capabilities) 
                 pool_tokens: 4_000_000,
                 page_bytes: None,
                 host_tokens: None,
+                location: None,
                 served: None,
                 weights: None,
                 itl_objective: Default::default(),

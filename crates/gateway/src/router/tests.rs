@@ -45,6 +45,7 @@ pub(super) fn idle_fleet_of(decodes: usize, is_real: bool) -> Router {
 pub(super) fn welcome(is_real: bool) -> Reply {
     Reply::Welcome(WorkerInfo {
         host_tokens: None,
+        location: None,
         served: None,
         weights: None,
         model: "model".into(),

@@ -28,6 +28,9 @@ pub struct WorkerInfo {
     /// How many more it can cache, in host memory.
     #[n(30)]
     pub host_tokens: Option<u64>,
+    /// As in its [grants](crate::Grant), if other workers can fetch what it has cached.
+    #[cbor(n(31), with = "text::optional")]
+    pub location: Option<Arc<str>>,
     #[n(40)]
     pub served: Option<Box<ServedModel>>,
     /// Identifies its weights, if its tokens depend on no other part of its layout.

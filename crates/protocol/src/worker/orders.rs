@@ -99,6 +99,9 @@ pub struct Prefill {
     pub may_fetch_from: Option<NodeId>,
     #[n(10)]
     pub grant: Grant,
+    /// A third worker that is said to have more of it, and is fetched from in its decode's place.
+    #[n(32)]
+    pub holder: Option<Box<Grant>>,
     /// As in [`Sampling`]. It may share its pass with another choice of its request.
     #[n(15)]
     pub choice: Option<u8>,

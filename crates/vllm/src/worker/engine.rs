@@ -70,6 +70,7 @@ impl Engine {
             pool_tokens: self.pool_tokens,
             page_bytes: self.page_bytes,
             host_tokens: Some(self.tier.tokens),
+            location: self.tier.is_shared().then(|| self.tier.location()),
             served: Some(Box::new(self.complete(served, stages))),
             weights: self.weights,
             itl_objective: itl_objective.unwrap_or_default(),

@@ -99,6 +99,7 @@ fn prompt_order(attempt: u8, tenant: u8, due_in_ms: u64) -> Prefill {
         tokens: vec![TokenId(tenant.into()); 100],
         blocks: vec![BlockHash([tenant; 16])],
         may_fetch_from: None,
+        holder: None,
         is_spare: None,
         is_urgent: None,
         class: None,

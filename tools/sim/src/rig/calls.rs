@@ -45,6 +45,7 @@ pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
     Prefill {
         limit: None,
         may_fetch_from: None,
+        holder: None,
         is_spare: None,
         is_urgent: None,
         class: None,

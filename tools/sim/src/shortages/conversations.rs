@@ -3,7 +3,7 @@
 use baton_lab::record::Fate;
 use baton_lab::traffic::{Part, Tenant};
 
-use super::{HOG, MODEST, Records, ask, every, fleet};
+use super::{ENDLESS, HOG, MODEST, Records, ask, every, fleet};
 use crate::Scenario;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
@@ -139,6 +139,27 @@ fn a_turn_waits_for_the_worker_that_has_it_though_another_is_idle() {
     let at_once = Talk { apart_ms: 5, ..talk };
     let scenario = scenario.turn(MODEST, talk, 0, 1000).turn(MODEST, at_once, 1, 10_000);
     assert_eq!(scenario.until(16_000).hits(talk), [0, 4]);
+}
+
+/// Streams fill the only decode's steps, so it runs no pass and takes no turn. Then a second one starts.
+#[test]
+fn a_turn_is_fetched_from_a_holder_that_has_no_time_for_it() {
+    let talk = Talk { conversations: 8, tokens: 40_000, apart_ms: 700 };
+    let mut scenario = elastic(1, 1, 2, 100_000);
+    scenario.setup.prefill_pages = 12_000;
+    let late = scenario.setup.workers().last().unwrap();
+    let scenario = scenario.with(0..14_000, Harm::Kill(late)).turn(MODEST, talk, 0, 1000);
+    let scenario = scenario.sending(MODEST, ask(20, ENDLESS), every(8, 8000..12_500));
+    let Records(records) = scenario.turn(MODEST, talk, 1, 17_000).until(25_000);
+    assert_eq!(records.iter().filter(|it| it.cached_tokens >= talk.tokens).count(), 8);
+}
+
+/// The prefills' pools hold a quarter of them, and a gateway uses a twelfth of the decodes.
+#[test]
+fn a_large_grid_keeps_conversations_in_its_decodes_too() {
+    let talk = Talk { conversations: 16, tokens: 40_000, apart_ms: 500 };
+    let scenario = elastic(24, 2, 600, 6000).turn(MODEST, talk, 0, 1000);
+    assert_eq!(scenario.turn(MODEST, talk, 1, 10_000).until(20_000).hits(talk), [0, 16]);
 }
 
 mod known_issues {

@@ -1,7 +1,8 @@
-//! Where a prompt's cached prefix comes from: the engine's blocks, host memory, and the request's decode.
+//! Where a prompt's cached prefix comes from: the engine's blocks, host memory, and one other worker.
 //!
-//! That decode often holds the conversation's earlier turns, answers included. Its pages are fetched only if
-//! that is quicker than computing them, and cross the link while others are loaded from host memory.
+//! That is the request's decode, or the holder that the directory names. It often has the conversation's earlier
+//! turns. Its pages are fetched only if that is quicker than computing them, and cross the link while others
+//! are loaded from host memory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ const FETCH_TIME: Duration = Duration::from_millis(2);
 /// A fetch is given up after this long, twice its forecast, and half of the time to compute its tokens.
 const HOLDER_WAIT: Duration = Duration::from_millis(500);
 
-/// How many of a prompt's first tokens its decode says that it has, and where to ask for them.
+/// How many of a prompt's first tokens that worker is said to have, and where to ask for them.
 pub(super) struct Offer {
     pub(super) tokens: usize,
     pub(super) location: Arc<str>,
