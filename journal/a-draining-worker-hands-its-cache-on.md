@@ -41,14 +41,26 @@ Every worker gets SIGTERM within 180 s, and starts again 10 s after it has exite
 |---|---|---|---|
 | `--copies 2 --gateways 2 --prefill 5 --decode 21`, no fault | 100.0, 99.9, 100.0, 100.0 | 92.4 | 0.2 |
 | The same, upgraded. It lacks the last two mends | 100.0, 99.7, 99.9, 100.0 | 88.7 | 4.9 |
+| `--copies 7 --zones 3 --gateways 6 --prefill 18 --decode 75`, upgraded, at b867a9ef. It had no control, and its seed and drain were the defaults | 99.9, 99.7, 99.5, 99.7 | 87.5 | 8.7 |
 
 No run was made on this worker with the hand-over off. The prototype's, on 93 machines, had a worst minute of 97.2% and 81% hits.
 
+The 26 machines were run again with [a build that checks no token](all-of-host-memory.md#each-by-itself).
+
+| | Worst minute, % good | Hits, % | Longest pause, s |
+|---|---|---|---|
+| No fault | 100.0 | 92.5 | 0.2 |
+| Upgraded | 99.9 | 89.4 | 4.2 |
+| **Spare copies in host memory are not handed on** | 99.7 | 89.8 | 7.9 |
+| … and the second copy begins once no prompt is left, while streams move. Not kept: one request failed, which was not traced | 99.9 | 90.2 | 5.8 |
+| … or, instead, a turn may be fetched from its holder | 99.5 | 90.0 | 2.8 |
+
+The last two also let a full pool send a piece at a time.
+
 ## What is left
 
-- Hits fall by more than the two points that were the goal. That is not traced. A copy is cut off after 20 s, or at half of a successor that is not empty.
+- Hits fall by more than the two points that were the goal. In the last two runs about half of the copies were cut off at 20 s, and hardly a batch failed. A copy has one batch under way at a time.
 - `no_turn_is_refused_while_workers_are_restarted_one_at_a_time` still fails. Its pools are over half full of live conversations, so the first merge loses some.
-- In a large grid only sources keep conversations. Nothing was changed there.
 
 ## A wrong guess
 
