@@ -3,7 +3,7 @@
 **Problem.** [On an H200](the-first-run-on-a-gpu.md), a first token took 4 to 6 times as long as with NIXL, mostly in `copy_out`, which ran at 1.3 GB/s of the link's 55.
 Copies ran on the model's thread, a layer at a time, through memory that was not pinned. So 60 streams had an ITL of 15.9 ms against 5.9. And decode checked and loaded nothing until a prompt's last page had come.
 
-**Nothing here has run on a GPU.** [The last section](#the-try-on-a-gpu) has the try.
+**Nothing here has run on a GPU.** [The last section](#the-tries-on-a-gpu) has the tries.
 
 ## When may a block be read?
 
@@ -68,15 +68,41 @@ At the usual priority, the gateway's gaps were 120; 97; 141 against 103; 102; 13
 **The connector alone missed its target of 0.8**, as the old code does here, and pieces gained it nothing that this noise can show. Two guesses were wrong: that the sidecar's low priority was the cause, and that untouched memory was.
 What is left is processor time. Each side spends about 1.7 s on a GB, to copy it twice, check it and encrypt it, and NIXL does none of that. That figure is from the processes' totals, not a profile.
 
-**Through the gateway, a whole TTFT was 2.1 times NIXL's at 8,000 tokens**, and 0.8 to 1.3 at 4,000, where it was 1.3 before. That time is prefill's, and was not traced. The worker's small chunks are the first suspect.
+**Through the gateway, a whole TTFT was 2.1 times NIXL's at 8,000 tokens**, and 0.8 to 1.3 at 4,000, where it was 1.3 before. That time was prefill's: [its chunks shrank to one block](bugs/prefill-chunks-shrank-to-one-block.md).
 A second set at 8,000 tokens is void, since the machine ran out of memory. No gap was measured at that length, and no change was timed by itself.
+
+## After that fix
+
+These are of the same fleets, with a smaller cache and two cores for each stage. The machine's load was 90 to 390.
+
+| ms | NIXL | Through the gateway | The connector alone |
+|---|---|---|---|
+| From the end of prefill to the first token, 4,000 tokens | 1,515; 1,260; 1,372 | 759; 865; 610 (0.55) | 4,177; 3,948; 2,579 (**2.88**) |
+| … 8,000 | 2,772; 2,142; 2,140 | 883; 997; 1,067 (0.47) | |
+| The whole TTFT, 4,000 | 16,738; 16,715; 15,886 | 21,566; 19,485; 20,702 (1.24) | 18,041; 17,536; 16,259 (1.05) |
+| The others' longest gap at 4,000, and with the prompt cached | | 317; 303; 276 and 221; 370; 217 (**1.37**) | 291; 499; 270 and 265; 232; 212 (**1.25**) |
+| … again | | 408; 216; 366 and 333; 265; 262 (**1.38**) | 211; 330; 313 and 218; 195; 381 (**1.44**) |
+
+**The sidecar's low priority was suspected again, and again was not the cause.** By turns, the connector alone took 1,951; 2,264; 1,809 as it is, and 1,948; 1,616; 2,066 with those threads at the usual priority. NIXL took 1,336; 1,686; 1,114.
+
+**Where its time goes.** A router asks decode only once prefill has ended, so every byte crosses after that. By `perf`, the two sidecars spend 2.3 s of processor time on a GB:
+0.5 to encrypt, 0.2 to decrypt, 0.7 to seal and check, 0.3 to copy into the pool and 0.6 in sockets. The engines' copies add 0.8 each. And while a decode waits for pages, vLLM runs empty steps on 40 to 70% of a core.
+
+| The engine's copy, ms of processor time for a GB | Save | Load | |
+|---|---|---|---|
+| As it is | 757; 760; 812 | 788; 806; 818 | |
+| With a buffer of 4 MiB, to stay in the processor's cache | 934; 844; 963 | 1,257; 919; 1,047 | Worse |
+| With no buffer, from each block straight to its page | 342; 534; 483 | 497; 365; 428 | Not taken: it helps only a CPU, and CI would no longer run a GPU's code |
 
 ## Tests
 
 [`late_streams.py`](../python/tests/late_streams.py) gives a CPU streams whose work runs only when it is waited for, after a random delay. With the wait taken out, answers are wrong on a machine of any speed.
 The exhaustive check has [late copies](../tools/sim/tests/exhaustive/copies.rs) against the real sidecar, in 3,974 states, and finds each of three engines that do not wait. It covers pages. Blocks are covered only by the tests in Python.
 
-## The try on a GPU
+## The tries on a GPU
 
 One H200 was asked for, with `tools/gpu/run.py` packed beside vLLM 0.36 and rehearsed on a CPU. No machine started, and the try used up the time for another.
+On 10 January 2027 one was asked for again at 12:38, 12:51, 13:03, 13:15, 13:27 and 13:39 UTC, which was as often as was allowed. None started.
+Rehearsing found a race in the script's own warm-up, which is mended, and it no longer needs a tokenizer.
 So pinning, streams, events, their rate, polling between steps and `baton up`'s sharing of a GPU are all untried. `tools/gpu/run.py` prints the rates first, and then whether copies and answers are right.
+One thing to look at there: a page's seal makes the pool's stride 16 bytes more than a multiple of 128, which may slow a DMA.
