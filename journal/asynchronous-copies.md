@@ -94,6 +94,19 @@ These are of the same fleets, with a smaller cache and two cores for each stage.
 | With a buffer of 4 MiB, to stay in the processor's cache | 934; 844; 963 | 1,257; 919; 1,047 | Worse |
 | With no buffer, from each block straight to its page | 342; 534; 483 | 497; 365; 428 | Not taken: it helps only a CPU, and CI would no longer run a GPU's code |
 
+## On an idle machine
+
+The same, for 4,000 tokens, on 32 AMD EPYC cores with the quick profile and six cores for each stage. Two other sets ran meanwhile, on other cores.
+
+| ms | NIXL | Through the gateway | The connector alone |
+|---|---|---|---|
+| From the end of prefill to the first token | 750; 751; 850 | 171; 175; 173 (0.23) | **1,391**; 319; 331 (0.44) |
+| The whole TTFT | 15,259; 13,828; 15,271 | 15,467; 14,129; 14,448 (0.95) | 15,744; 13,907; 14,249 (0.93) |
+| The others' longest gap, and with the prompt cached | | 88; 86; 101 and 104; 88; 99 (0.89) | 71; 90; 83 and 73; 77; 75 (**1.11**) |
+
+So with cores to spare, the connector alone meets its 0.8 with no change: it spends more processor time than NIXL, but on several threads. Its first run was slow, and was not traced.
+The machine, its load and the number of cores all differ from the sets above, and were not varied singly. The two other sets were to do that, with three cores a stage, and to time 8,000 tokens. The run's time limit cut them off, with no figures.
+
 ## Tests
 
 [`late_streams.py`](../python/tests/late_streams.py) gives a CPU streams whose work runs only when it is waited for, after a random delay. With the wait taken out, answers are wrong on a machine of any speed.
