@@ -195,13 +195,17 @@ fn an_unlogged_answer_is_not_taken_up_by_any_version() {
     }
 }
 
-/// Only its welcome says which model it has. The world checks where each attempt runs.
+/// Only its welcome says which model it has. The world checks where each attempt runs, and counts a worker that
+/// has been dismissed only if its link broke first.
 #[test]
 fn a_worker_is_not_its_models_last_once_another_has_welcomed_the_gateway() {
-    let mut scenario = two_models().with(0..1000, Harm::Kill(SECOND_DECODE));
+    let noise = Harm::FlipBits { node: SECOND_DECODE, one_in: 2 };
+    let mut scenario = two_models().with(0..400, noise);
     (scenario.setup.models.naming, scenario.setup.is_elastic) = (Naming::InWelcomes, true);
-    let mut scenario = scenario.asking(900..1700, None);
+    let mut scenario = (20..400).step_by(5).fold(scenario, |it, at| it.asking(at..at + 1, None));
     scenario.scripts.iter_mut().for_each(|it| (it.plan.model, it.plan.max_tokens) = (1, 1));
-    let (_, second) = scenario.records_by_model();
-    assert_eq!(second.last().map(Record::fate), Some(Fate::Complete));
+    for seed in 0..60 {
+        let (_, second) = Scenario { seed, ..scenario.clone() }.records_by_model();
+        assert!(second.iter().any(|it| it.fate() == Fate::Complete), "{seed}");
+    }
 }
