@@ -181,6 +181,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [CI in lanes](ci-in-lanes.md)
 - [Disks in the simulator](disks-in-the-simulator.md)
 - [A sweep of the durable table](a-sweep-of-the-durable-table.md)
+- [A sweep of the one worker](a-sweep-of-the-one-worker.md)
 - [`baton up` keeps its table](up-keeps-its-table.md)
 - [The simulator and the ID table](id-table-in-the-simulator.md)
 - [The ID table: what changed in the simulator's tests](id-table-tests-in-the-simulator.md)
