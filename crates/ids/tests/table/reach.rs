@@ -265,3 +265,18 @@ fn links_that_break_leave_the_table_in_reach_for_as_long_as_silent_ones_would() 
     fleet.pass(ms(100));
     assert!(!fleet.is_in_reach());
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The gateway reaches them all, and cannot tell that from an election.
+    #[test]
+    #[should_panic(expected = "the refusal was late")]
+    fn an_id_is_refused_in_time_when_replicas_do_not_reach_each_other() {
+        let mut fleet = Fleet::new(3);
+        fleet.elect(None);
+        fleet.ask("a").unwrap();
+        let events = fleet.events_after(0, ms(150));
+        assert_eq!(events, revoked(id("a"), Error::TableSilent), "the refusal was late");
+    }
+}
