@@ -37,6 +37,10 @@ def lies(judge):
     def set_text(index, text):
         return lambda record: texts(record)[index].__setitem__(2, text)
 
+    yield from lies_of_the_table(judge, fail, serve, delay)
+    if judge.fleet.sampled:
+        yield from lies_of_samples(judge)
+        return
     cancelled = {cancel.id for cancel in judge.cancels}
     whole = conn(lambda c: c.is_done and c.is_stream and len(c.texts) > 9 and len(judge.by_id[c.key]) == 1 and not c.timeout and not c.answer.stops and not c.paused
                  and not c.is_batch and c.key[1] not in cancelled and judge.owed_by(c) == "F3")
@@ -68,7 +72,6 @@ def lies(judge):
     yield "a page that never comes back", "P3", ("at", last.at), lambda record: record.get("pages") and record["pages"].update(quarantined=1, free=record["pages"]["free"] - 1)
     yield "a page that vanishes", "M1", ("at", last.at), lambda record: record.get("pages") and record["pages"].update(free=record["pages"]["free"] - 1)
     yield "a panic", "F5", ("type", "log"), lambda record: record.update(panics=["thread 'main' panicked"])
-    yield from lies_of_the_table(judge, fail, serve, delay)
     yield from lies_of_the_caches(judge, set_text)
     yield from lies_of_the_company(judge, fail, delay)
     if judge.bills:
@@ -300,7 +303,7 @@ def lies_of_samples(judge: Any) -> Iterator[tuple]:
 def try_all(records, truth, judge):
     """Whether each lie was caught, or None if this history has no place for it."""
     caught = {}
-    for lie, promise, target, change in (lies_of_samples if truth.fleet.sampled else lies)(truth):
+    for lie, promise, target, change in lies(truth):
         caught[lie] = None
         if target:
             field, value = target
