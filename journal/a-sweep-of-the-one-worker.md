@@ -13,7 +13,7 @@ The kinds begin at 0 to 7, 10 to 13, 100, 101, 500, 501, 703, 706, 712, 1001, 10
 | c80b944d, with the first three fixes, less the wait that began again | 210,000,000 and 220,000,000 | 12,300 | 3000210000120 and 703210000186 |
 | c80b944d, with the first five | 230,000,000 | 2,900 | None |
 | c356ae77, with the first five | 240,000,000 | 2,800 | None |
-| 3b6063d2, with all seven | 250,000,000 | 7,600 | 2250000266 and 4000250000041 |
+| 3b6063d2, with all seven | 250,000,000 | 7,600 | 2250000266, 4000250000041 and 4000250000256 |
 
 The first two were builds of the `quick` profile, and the others of the tests'.
 
@@ -34,7 +34,7 @@ None gave a wrong token, lost one, or served a cancelled ID.
 | 4000088083783, 4000250000041 | Open, and known: an unlogged answer's cancel gets `busy` if the table has no room for more cancels. It now has a test |
 | 4000088083732 | Open, and known: a resume at 4,096 tokens gets `unavailable` while the table has no room |
 | 2250000266 | Open, and now known: a stream needed 135 tokens, and decodes' pools held 128. It began on an elastic prefill, and had nowhere to go after a restart |
-| 4000099000020 | It passes by drift. [The judge still allows nothing for slow disks](a-sweep-of-the-durable-table.md#with-views-and-tails) before a lease is lost |
+| 4000250000256, and 4000099000020, which now passes by drift | The judge's mistake, not mended. A renewal was waiting for syncs of 300 ms when the table was lost, so its gateway rightly stopped. [The judge still allows nothing for slow disks](a-sweep-of-the-durable-table.md#with-views-and-tails) before a lease is lost |
 
 **Wrong guesses.** The four fleets that did not recover all had flipped bits, which had no part in it. Lost lookups seemed to explain 7700400435, which still failed until the wait that began again was mended too.
 The first test of a model's last worker passed with its fix undone.
