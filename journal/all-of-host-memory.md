@@ -11,7 +11,7 @@ So each turn left a whole copy, which pushed out the conversations that the deco
 
 1. **A copy in host memory is spare if its original is.** It is evicted first, and is not handed on. With vLLM that was so already, since the sidecar's pool is the tier.
 2. **A large grid deals conversations to both stages**, as a small fleet does. Its own rule is gone. A holder in other rows runs the pass, and sends the pages on.
-3. **A turn that has waited for its holder has another source fetch its prefix from that one**, if the prefix has 32,768 tokens or more, and the holder's pool has room for it.
+3. **A turn that has waited for its holder has another source fetch its prefix from that one**, if the prefix has 32,768 tokens or more, the holder's steps leave no time for a pass, and its pool has room.
    Without this, the second change would lose every conversation on a decode whose steps are full of chat.
 
 ## Each by itself
@@ -32,15 +32,16 @@ It stood in for a large grid by never giving a long prompt's stream to a holder,
 | … and a full holder loads a piece at a time, as it gets room | | 99.00 |
 | … and a turn first waits for its holder | 67.4, 95.6, 98.4, 98.5, 98.1, 98.1 | 99.32 |
 
-The last three rows are prototypes of the third change. **As kept, it was not run on those fleets.** Their holders are mostly short of pages, so it should be near the bold row.
+The last three rows are prototypes of the third change. **As kept, it was not run on those fleets.** Their holders are short of pages and not of time, so it should be the bold row.
 Where a holder is short of time instead, `a_turn_is_fetched_from_a_holder_that_has_no_time_for_it` has 8 hits of 8 with it, and 1 without.
 
-| Every token checked, good in % (and cached) | Without the third change | With it |
+| Every token checked, good in % (and cached) | No fetch from a third worker | From any holder that has room |
 |---|---|---|
+| `$AGENTS` on 2 + 6, seconds 300 to 600, seed 9821 | 97.42 (91.9) | **95.63** (89.3) |
 | Mooncake at 75 a second on 2 + 8, seconds 30 to 100, seed 9822 | 99.98 (35.4) | 99.98 (35.3) |
 | `peak` at 250 on 2 + 8, seconds 30 to 80, seed 9823 | 100.00 (53.2) | 100.00 (53.2) |
 
-Those runs still let a retry fetch from a third worker. Mooncake and `peak` have no host memory and are no grid, so the other changes do nothing there.
+The first row is why only a holder with full steps is fetched from, which agents alone hardly ever make. Its loss was not traced, and it was not run again. Those runs also let a retry fetch. Mooncake and `peak` have no host memory and are no grid, so the other changes do nothing there.
 
 ## Wrong guesses
 
