@@ -115,7 +115,7 @@ The exhaustive check has [late copies](../tools/sim/tests/exhaustive/copies.rs) 
 ## The tries on a GPU
 
 One H200 was asked for, with `tools/gpu/run.py` packed beside vLLM 0.36 and rehearsed on a CPU. No machine started, and the try used up the time for another.
-On 10 January 2027 one was asked for again at 12:38, 12:51, 13:03, 13:15, 13:27 and 13:39 UTC, which was as often as was allowed. None started.
+On 10 January 2027 one was asked for again at 12:38, 12:51, 13:03, 13:15, 13:27, 13:39 and 14:03 UTC. None started.
 Rehearsing found a race in the script's own warm-up, which is mended, and it no longer needs a tokenizer.
 So pinning, streams, events, their rate, polling between steps and `baton up`'s sharing of a GPU are all untried. `tools/gpu/run.py` prints the rates first, and then whether copies and answers are right.
 One thing to look at there: a page's seal makes the pool's stride 16 bytes more than a multiple of 128, which may slow a DMA.
