@@ -139,6 +139,21 @@ fn a_conversation_keeps_to_its_decode_until_that_is_much_the_busier() {
 }
 
 #[test]
+fn long_conversations_are_spread_over_the_lightest_decodes_where_steps_take_no_time() {
+    let decodes = |router: &Router| {
+        let long = |it| Demand { tokens: 50_000, tokens_max: 51_000, ..demand_of(it) };
+        BTreeSet::from_iter((0..50).map(|it| router.route(NOW, &long(it)).unwrap().decode.node))
+    };
+    let mut router = idle_fleet(false);
+    assert_eq!(decodes(&router).len(), 3);
+    let busy = decode_of(&router, 0);
+    let load = Load { streams: 1, free_tokens: 100_000, ..Load::default() };
+    router.handle_reply(NOW, busy, &Reply::Load(load));
+    let others = decodes(&router);
+    assert_eq!((others.len(), others.contains(&busy.node)), (2, false));
+}
+
+#[test]
 fn workers_that_are_full_of_batch_work_are_idle_to_interactive_requests_and_to_an_autoscaler() {
     let mut router = idle_fleet(true);
     let (wanted, decode) = (router.workers_wanted(NOW), decode_of(&router, 1));

@@ -93,8 +93,11 @@ impl<'a> Choice<'a> {
             _ if favours_cache && holder.is_some() => holder,
             // Its favourites would be asked again and again, while others have room.
             _ if self.demand.is_often_refused => None,
-            // Where steps take no time, they say nothing of the load.
-            _ if gap < CONNECTION_WORTH => None,
+            // Where steps take no time, they say nothing of the load. Long prompts are still spread over
+            // the lightest, or the first of those would keep every conversation.
+            _ if gap < CONNECTION_WORTH => willing
+                .filter(|it| tokens >= long && cost(it) == cost(lightest))
+                .max_by_key(|it| affinity.rank(it.id.node)),
             _ if favours_cache
                 && affinity.leads_to_cache()
                 && !self.demand.is_short_and_recorded =>
