@@ -93,7 +93,7 @@ The test was 150 conversations of about 100,000 tokens, at 25 turns a second, on
 | 0fd4e4cf without `SlotTable` | 30.4; 31.2; 29.2 | 46.8; 56.3; 67.2 |
 | 0fd4e4cf | 28.1; 28.6; 26.4 | **33.8; 37.0; 24.8** |
 
-It gained 8 to 10%, though it computed more. **Why the new builds hit so much less here was not traced.** Our guess is that a pass which takes no time is never worth a fetch or a wait, and the less so the faster the worker is.
+It gained 8 to 10%, though it computed more. The lost hits were not the index's doing: [one decode kept every conversation](bugs/one-decode-kept-every-conversation.md), which is fixed. These times were taken before that fix.
 With the `quillmark` profile, in the simulator, that trace at 3 turns a second was 95.2% cached both at b867a9ef and with `SlotTable`, and `--mix agents` 93.1% in both.
 
 ## Why the first token is later

@@ -502,3 +502,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A queue that passed for a transfer](a-queue-that-passed-for-a-transfer.md)
 - [An old outcome hid a cancel](an-old-outcome-hid-a-cancel.md)
 - [A worker between two models](a-worker-between-two-models.md)
+- [One decode kept every conversation](one-decode-kept-every-conversation.md)
