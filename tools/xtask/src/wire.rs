@@ -157,9 +157,6 @@ fn read_attributes(attributes: &[Attribute]) -> syn::Result<(u32, Option<String>
                     number = digits.parse::<LitInt>()?.base10_parse()?;
                 } else if option.path.is_ident("with") {
                     codec = Some(option.value()?.parse::<LitStr>()?.value());
-                } else if option.path.is_ident("decode_with") {
-                    // It must read what the derived encoder writes, which is what the lock describes.
-                    option.value()?.parse::<LitStr>()?;
                 } else {
                     return Err(option.error("teach `cargo xtask wire` what this option means"));
                 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use minicbor::{Decode, Decoder, Encode, decode};
+use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
 use super::directory::{CacheOffer, Entry, Location};
@@ -223,7 +223,7 @@ impl Reply {
 /// One decode step's tokens for one gateway.
 #[derive(Clone, Debug, Default, Encode, Decode, Deserialize)]
 pub struct Step {
-    #[cbor(n(0), decode_with = "decode_runs")]
+    #[n(0)]
     pub runs: Vec<Run>,
     /// Every run's tokens, one run after another.
     #[serde(with = "packed")]
@@ -232,14 +232,6 @@ pub struct Step {
     /// A run that has any travels alone.
     #[n(2)]
     pub logprobs: Option<Box<Logprobs>>,
-}
-
-/// As any list, but in one allocation. Each run takes several bytes, which bounds that.
-fn decode_runs<C>(decoder: &mut Decoder, context: &mut C) -> Result<Vec<Run>, decode::Error> {
-    let (count, bytes) = (decoder.probe().array()?.unwrap_or(0), decoder.input().len());
-    let mut runs = Vec::with_capacity((count as usize).min(bytes / 4));
-    decoder.array_iter_with(context)?.try_for_each(|run| run.map(|it| runs.push(it)))?;
-    Ok(runs)
 }
 
 /// Consecutive tokens of one attempt.
