@@ -48,18 +48,10 @@ impl Excuses<'_> {
             }
         }
         // An ID that has been served anew was free, whoever was silent.
-        // A reader that has joined a stream, and ends with it, was served nothing anew.
-        let own = records.last().into_iter().flat_map(|it| &it.connections);
-        let joined = own.filter(|it| {
-            (it.gateway, it.ended, it.outcome)
-                == (connection.gateway, connection.ended, connection.outcome)
-                && it.tokens > 0
-        });
-        let served_from = joined.map(|it| it.sent).fold(connection.sent, Duration::min);
         let mut cancels = records.iter().filter_map(|it| it.cancel);
         connection.sent <= until
             && (connection.tokens == 0
-                || cancels.any(|it| served_from <= reach.table_time_after(it.answered, MINUTE)))
+                || cancels.any(|it| connection.sent <= reach.table_time_after(it.answered, MINUTE)))
     }
 
     /// Until when the table may keep an ID that the gateway had in that time. It cannot free one before

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use baton_lab::record::{ErrorCode, Fate, Outcome};
-use baton_lab::traffic::CancelBy;
+use baton_lab::record::{Fate, Outcome};
 
 use crate::Scenario;
 use crate::cancel_tests::{FIRST, SECOND};
@@ -129,18 +128,4 @@ fn followers_that_race_for_a_stream_leave_it_to_one_of_them() {
         assert_eq!(run.problems.first(), None);
         assert!(run.longest_gap < Duration::from_secs(1), "{seed}: {:?}", run.longest_gap);
     }
-}
-
-/// The cancel is over a minute old by then, and waits in the gateway's socket behind the duplicate.
-#[test]
-fn a_duplicate_that_joins_a_cancelled_stream_as_its_gateway_wakes_ends_with_it() {
-    let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..501, 20, None).at(SECOND, ..);
-    let mut scenario = scenario.duplicated_after(70_000).clashing(FIRST, 3000..3001);
-    scenario.scripts[1].plan.conduct.cancel = Some((Duration::ZERO, CancelBy::Api));
-    let scenario = scenario.with(2000..80_000, Harm::Freeze(SECOND));
-    let duplicate =
-        |seed| Scenario { seed, ..scenario.clone() }.records()[0].connections[1].clone();
-    let duplicates = Vec::from_iter((0..8).map(duplicate));
-    assert!(duplicates.iter().all(|it| it.outcome == Outcome::Error(ErrorCode::Cancelled)));
-    assert!(duplicates.iter().any(|it| it.tokens > 0), "none was read before the cancel");
 }
