@@ -30,7 +30,7 @@ None gave a wrong token, lost one, or served a cancelled ID.
 | `--failure pause` | [A queue that passed for a transfer](bugs/a-queue-that-passed-for-a-transfer.md) |
 | 3000210000120 | [An old outcome hid a cancel](bugs/an-old-outcome-hid-a-cancel.md) |
 | 703210000186 | [A worker between two models](bugs/a-worker-between-two-models.md) |
-| 7700703197 | The judge's mistake. A duplicate joined a cancelled stream as its gateway woke, had its log, and ended with it. The judge took that for a new answer which an old cancel had ended |
+| 7700703197 | A duplicate joined a cancelled stream as its gateway woke, had its log, and ended with it. The judge took that for a new answer which an old cancel had ended. An allowance for that was taken back, since an independent check found it less strict. So the seed still fails, under the known issue of a cancel that waited in a paused gateway |
 | 4000088083783, 4000250000041 | Open, and known: an unlogged answer's cancel gets `busy` if the table has no room for more cancels. It now has a test |
 | 4000088083732 | Open, and known: a resume at 4,096 tokens gets `unavailable` while the table has no room |
 | 2250000266 | Open, and now known: a stream needed 135 tokens, and decodes' pools held 128. It began on an elastic prefill, and had nowhere to go after a restart |
