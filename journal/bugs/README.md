@@ -503,3 +503,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [An old outcome hid a cancel](an-old-outcome-hid-a-cancel.md)
 - [A worker between two models](a-worker-between-two-models.md)
 - [One decode kept every conversation](one-decode-kept-every-conversation.md)
+- [A lost stream's resume got `busy`](a-lost-streams-resume-got-busy.md)
+- [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
