@@ -19,7 +19,7 @@ No token was wrong, missing or repeated, of 18 billion, and no ID had a second t
 
 | | |
 |---|---|
-| Build | 344020bd but for its base, which was 0fd4e4cf. The `quick` profile, which costs about 6% more CPU. **The mock model**, with `--sampled`, pages of 128 bytes and 1,500,000 host pages |
+| Build | 0fd4e4cf, with the change of 344020bd. The `quick` profile, which costs about 6% more CPU. **The mock model**, with `--sampled`, pages of 128 bytes and 1,500,000 host pages |
 | Load | 40,000 requests a second of `peak` for four models, 3,000 of `claude-code-262k` and 1,200 of batch work: 13.5 million tokens a second |
 | Workers | 1,116 + 4,284 in three zones, on 216 machines of 4 cores |
 | Gateways | 120, each on a machine of 4 cores with its own clients' load generators |
@@ -111,7 +111,7 @@ The model ran passes for 15% of the workers' time and steps for 68%.
 2. **In an upgrade, a host is out for as long as its slowest worker.** `every-day` stops a host's `baton up` and only then starts the next, since a host has no memory for both. That took 24 to 56 s, so a fifth of the workers were out at once, and the first fifth had no empty successor.
    Hits fell, passes doubled, and streams were packed to their limit. Every change of the list also shifts the grid's rows, which still moved 2,500 streams a second at an eighth. The manual's way, which starts each new worker first, has not run at this size.
 3. **Two zones have no time to spare.** The smaller models then have 17 to 24 requests a second for each machine, and 24 is what a machine can do. Agents' lost caches took passes from a fifth of the survivors' time to two fifths, and still a third after 90 s. Steps then ran at 45 to 48 ms of their 50, at an eighth, so any stolen time was a miss.
-   The upgrade had ended a minute before, and hits had not recovered from it.
+   The upgrade had ended two minutes before, and hits had not recovered from it.
 4. **With a zone lost, a shard needs all three of its other replicas.** The second eighth had two replicas that lost a third and a half of their time, and 109 elections in 180 s halved its goodput. [With the mend](a-busy-shard.md), the whole had about 19, of which seven were needed.
 
 We did not trace the 32 streams that failed, nor 73 requests that got `unavailable` for ten seconds on end while gateways restarted. Chat's 70 of those were all on one host of clients.
@@ -142,7 +142,7 @@ Each had 675 workers on 27 machines, 15 gateways and two shards, and ran `peak -
 
 ## Wrong guesses
 
-- We took the failed resumes for a gateway short of memory. It had used a tenth of it.
+- We took the failed resumes for a gateway short of memory. It had used under a fifth of it.
 - We thought that successors were chosen among links that had been dialled for one prompt. Only neighbours are, but a neighbour's link is new whenever the rows shift.
 - We expected steadier roles to end the changes of role in an upgrade. The counter stayed at 200 a second. It also counts workers that only enter a gateway's rows.
 - We expected the probe to tell which machines would be calm. It found the sick ones, but the best lost thirty times as much under load.
