@@ -40,4 +40,47 @@ An independent check found those changes too wide, and they were narrowed: only 
 `long-freeze` and `long-reused-ids` then ran once more, on two shared cores, with stalls of up to 5 s. They broke F6, C1 and D3 by their timing, and C7 once: a cancel that had lain in a frozen gateway for 101 s ended a later use of its ID, 1.4 s after the thaw.
 By the source, a gateway takes itself to have caught up 0.8 s after a pause, however little it has run. That [has been fixed](a-starved-gateway-let-an-old-cancel-end-a-reused-id.md).
 
-`--lies` and a second fresh seed have not been run to their end.
+`--lies` and a second fresh seed were not run to their end.
+
+## With disks and one worker
+
+Two to five fleets shared six cores of a machine whose load was 100 to 200, with the table's disks in memory. **Only six runs of 183 had under 5% of their seconds void, so the timings are unproven.**
+No run had a wrong token, a gap, a second text or a lost line of usage.
+
+| Seed | Build | Scenarios | Kept |
+|---|---|---|---|
+| 871203 | b867a9ef, release. Five ran again on 39359419, `quick` | All 68 | 66, but 11 of those broke a promise in an earlier, void run. `stampede` and `crowd` broke one in runs that were not void |
+| 553017 | b867a9ef, release | 65: not `grid`, `stampede` or `crowd` | 53 |
+| 902446 | 39359419, `quick` | 33, for want of time | 28 |
+
+### Baton's
+
+| Promise | Scenario | Cause |
+|---|---|---|
+| R5 | `rejoining` | The table stalled on a first append. [Fixed](a-request-refused-at-its-first-commit-kept-its-id.md) |
+| R5 | `everything`, seed 902446 | A gateway that could not hear the table refused a request, and was killed 0.4 s later. The ID stays known for a minute after its restart, which is a known issue |
+| I2, by up to 1.7 s | `replicas`, `old-disks`, `long-reused-ids` | A gateway that reaches a majority waits 1.5 s for an election, also if those replicas are cut from each other. Only the last scenario's faults were read. Open, and it now has an expected failure |
+| C1, C2, P2, T1 | `crowd`, twice, with a timely control | Cancels took up to 642 ms, and deadlines were up to 452 ms late, on one thread under 4,500 clients. Not profiled. It has a row, and no test but this scenario |
+| C1, C4 | `stampede` | Of 480 cancels, 11 took up to 267 ms and one got 503, just after a restart. A known issue |
+
+### The check's
+
+| Promise | Cause |
+|---|---|
+| U4, twice | The judge knew an answer by its ID and its prompt's length, so another body of that length, after the minute, looked billed twice. It now tells bodies apart, and both records keep U4 |
+| C3, S2, S3, once | The recorder stalled for 5.7 s, and read a cancel's 200 that late. The ID was served 62.4 s after the cancel had ended its stream, which the record made 57.8 s |
+| C1, D3, I1, P2, by seconds | In each of the nine cases that were read, the recorder was stalled for all that time, or until the gateway had been frozen. The judge counts only the stalls of the first 1.3 s |
+| U2, once | A probe's reply was read 1.4 s after its line was logged |
+| F5 and others, once in `stampede` | The replicas' folders were deleted by hand while it ran |
+
+No excuse was added for these. A starved recorder can so break a promise that is not about time.
+
+### Not traced
+
+In void runs, I2 was late by 2 to 17 ms, and C1, C2 and P2 by up to 300 ms, in about a dozen runs. `calm` also broke A8, C4, F1, F3, F4 and R2, `full-pools` C4, and `long-no-table` S1, when the recorder was late in most seconds.
+With two fleets at once, seed 871203 kept all of those. That suggests starvation, and does not prove it. `rolling`, `flapping`, `stops` and `partitions` kept every promise with seeds 871203 and 553017.
+
+### The lies
+
+Of 85 kinds, 75 had a place in these records, and each was caught. Most were told in one record only. Two, about a new table, could never have had a place, since only a scenario that samples has one, and those got only the lies about samples. They now get the table's too.
+The other ten, of N3, B3, Z3, Z4, I1, I3 and I8, need seconds with no stall, and were not told.
