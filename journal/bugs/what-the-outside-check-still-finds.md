@@ -46,6 +46,7 @@ By the source, a gateway takes itself to have caught up 0.8 s after a pause, how
 
 Two to five fleets shared six cores of a machine whose load was 100 to 200, with the table's disks in memory. **Only six runs of 183 had under 5% of their seconds void, so the timings are unproven.**
 No run had a wrong token, a gap, a second text or a lost line of usage.
+A first try, not counted here, had six fleets beside other scripts, and disks that builds were using. It was stopped after five scenarios, each over 90% void, which all broke C4 and some C1, C2, C5, D3, I2 or P2.
 
 | Seed | Build | Scenarios | Kept |
 |---|---|---|---|
