@@ -37,10 +37,11 @@ impl Listener {
     pub(super) fn new(
         gateway: &Arc<Dispatcher>,
         (id, has_new_id): (Id, bool),
+        is_resume: bool,
         memory: &Memory,
     ) -> Result<Self, Error> {
         let lease = memory.lease(Some(id.tenant), LISTENER_BYTES)?;
-        Ok(Self(Some((gateway.listen(id, has_new_id), lease))))
+        Ok(Self(Some((gateway.listen(id, has_new_id, is_resume), lease))))
     }
 
     pub(super) async fn failure(&mut self) -> Error {

@@ -34,7 +34,7 @@ impl Api {
         early: &mut Option<Listener>,
     ) -> Result<Parsed, Error> {
         let (has_new_id, time_left) = (head.has_new_id, head.time_left());
-        let is_read = Notify::new();
+        let (is_resume, is_read) = (head.resume_after.is_some(), Notify::new());
         let parse = async {
             let read = match head.kept_body.take() {
                 Some(kept) => Ok(kept),
@@ -60,7 +60,7 @@ impl Api {
                 () = is_read.notified() => {}
                 () = Listener::wait_for_turn(id.tenant) => {}
             }
-            match Listener::new(&self.gateway, (id, has_new_id), connection.memory()) {
+            match Listener::new(&self.gateway, (id, has_new_id), is_resume, connection.memory()) {
                 Ok(listener) => early.insert(listener).failure().await,
                 Err(error) => error,
             }

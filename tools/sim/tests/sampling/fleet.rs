@@ -322,7 +322,10 @@ impl Fleet {
     /// Its body waits to be parsed.
     pub fn ask_early(&mut self, gateway: Name, chat: &Chat) -> ClientId {
         let id = ClientId(self.next_serial());
-        self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, id_of(chat)));
+        let is_resume = chat.resume_after.is_some();
+        self.gateways
+            .entry(gateway)
+            .and_modify(|it| it.handle_early(self.now, id, id_of(chat), is_resume));
         self.clients.insert(id, Client::new(gateway, chat));
         id
     }

@@ -58,3 +58,26 @@ fn retries_that_are_refused_with_their_bodies_unread_keep_their_answer() {
     for_three_minutes(&mut fleet, |it| _ = it.refuse("g2", &chat(), Duration::ZERO));
     assert_goes_on(&mut fleet, &first);
 }
+
+#[test]
+fn a_congested_table_refuses_new_requests_that_wait_to_be_parsed_and_no_resume() {
+    let mut fleet = Fleet::new(&NODES);
+    let first = fleet.ask("g0", &chat());
+    let first = fleet.hang_up_after(first, 10);
+    let flood = |fleet: &mut Fleet, name: &str| {
+        let chats = (0..5000).map(|it| chat_of(&format!("{name}{it}"), TokenId(10)));
+        chats.fold(None, |_, chat| Some(fleet.ask_early("g1", &chat))).unwrap()
+    };
+    // Outcomes that come this late shrink the gateway's window.
+    fleet.stalled.insert(("g1", TABLE));
+    flood(&mut fleet, "late");
+    fleet.run(SECOND / 5);
+    fleet.stalled.clear();
+    fleet.run(STEP);
+    let new = flood(&mut fleet, "new");
+    let resume = Chat { resume_after: first.cursor.map(|it| it.id()), ..chat() };
+    let resume = fleet.ask_early("g1", &resume);
+    fleet.run(STEP);
+    fleet.read(new, 0).assert_failed_with("table is busy");
+    assert_eq!(fleet.read(resume, 0).ending, None);
+}
