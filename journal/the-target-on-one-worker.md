@@ -46,7 +46,7 @@ In `peak`, chat's long prompts were 98.97% good and its smallest model 98.66%, a
 503 of 934,743 batch requests ended with `unavailable`. A stream that was still silent as a run ended counts as failed. The zone did not come back, since the machines' time was up.
 A cut can take half a minute to reach so many machines, so some of the zone's may have been killed before they fell silent.
 
-**No size has passed.** The nearest is the first eighth, below, which lasted only 200 s.
+**No size has passed the whole test.** The nearest is [the third eighth](#the-third-eighth), whose peak lasted only 200 s, and some of whose resumes failed.
 
 ## Where the time goes
 
@@ -136,9 +136,24 @@ Each had 675 workers on 27 machines, 15 gateways and two shards, and ran `peak -
 
 | What they showed | The mend |
 |---|---|
-| [A lost stream's resume got `busy`](bugs/a-lost-streams-resume-got-busy.md), in two ways | It waits for its decode's answer, and a crowded table says `unavailable`. One resume in 140 had failed, and in the whole one in 6,700 did |
+| [A lost stream's resume got `busy`](bugs/a-lost-streams-resume-got-busy.md), in two ways | It waits for its decode's answer, and a crowded table says `unavailable` |
 | [Rows that shift](bugs/rows-that-shift-in-an-upgrade.md) released workers that were full, and spoiled hand-overs | Workers with streams keep decoding, a successor is the newest on the list, and its link is kept |
 | Half of a gateway's log was "link lost", for links that it had closed itself | That is logged at `debug` |
+
+## The third eighth
+
+It ran 070b2eeb, in which decodes keep conversations too, on machines that were not picked and happened to be calm. The zone was lost straight after `peak`, with no upgrade between. No token was wrong, of 560 million.
+
+| Seed 9701, one run | Chat good, % | Agents good, % | Agents' hits, % | Longest pause, s | Void, % |
+|---|---|---|---|---|---|
+| `peak --duration 200` | **99.91** | **99.92** | 86.1 | 0.8 | 2 to 3 |
+| `zone --duration 149`: the first ten seconds without it | 53.8 | 25.1 | | 34 | 0.8, over the run |
+| … from 20 s after the loss | **99.8 to 100** | 98.5 to 99.8 | 81.5, over the run | | |
+
+Chat was 99% good again after 11 s, and agents after 31 s. The table had no needless election. So the change costs no hits, and two zones can carry the peak if their caches are warm. How much of the gain is its own was not measured.
+Workers took 13.9 µs for a token, where b867a9ef's took 16.1 on faster machines.
+
+**But 360 of 15,748 resumes failed.** That was [a third way](bugs/a-lost-streams-resume-got-busy.md) to get `busy`, as far as we can tell. Its mend has not run on machines.
 
 ## Wrong guesses
 
