@@ -68,7 +68,7 @@ A first try, not counted here, had six fleets beside other scripts, and disks th
 
 | Promise | Cause |
 |---|---|
-| U4, twice | The judge knew an answer by its ID and its prompt's length, so another body of that length, after the minute, looked billed twice. It now tells bodies apart, and both records keep U4 |
+| U4, twice | The judge knew an answer by its ID and its prompt's length, so another body of that length, after the minute, looked billed twice. A change that told bodies apart kept U4 on both records. It was taken back, since an independent check found that it would miss a second bill for bodies A, B, A. So the judge can still say this wrongly |
 | C3, S2, S3, once | The recorder stalled for 5.7 s, and read a cancel's 200 that late. The ID was served 62.4 s after the cancel had ended its stream, which the record made 57.8 s |
 | C1, D3, I1, P2, by seconds | In each of the nine cases that were read, the recorder was stalled for all that time, or until the gateway had been frozen. The judge counts only the stalls of the first 1.3 s |
 | U2, once | A probe's reply was read 1.4 s after its line was logged |

@@ -140,11 +140,8 @@ class Bills:
             by_answer[entry.tenant, entry.answer].add((entry.id, entry.model, entry.prompt_tokens))
         for (_, answer), requests in by_answer.items():
             self.check("U4", len(requests) == 1, 0, lambda: f"{requests} share the answer {answer}")
-        body_of = {id(entry): c.body for c, entry in self.pairs}
         for a, b in (pair for entries in by_id.values() for pair in itertools.pairwise(entries)):
-            if id(a) in body_of and id(b) in body_of and body_of[id(a)] != body_of[id(b)]:
-                self.check("U4", a.answer != b.answer, b.lines[0].at, lambda: f"two bodies of {a.id} share the answer {a.answer}")
-            elif b.spans[0][0] or not self.judge.samples.is_free((b.tenant, b.id), a.lines[0].at, b.lines[0].at):
+            if b.spans[0][0] or not self.judge.samples.is_free((b.tenant, b.id), a.lines[0].at, b.lines[0].at):
                 self.check("U4", a.answer == b.answer, b.lines[0].at,
                            lambda: f"{a.id} is billed twice: as {a.answer} {a.spans} at {a.gateway} until {a.at:.3f}, and as {b.answer} {b.spans} at {b.gateway}")
 

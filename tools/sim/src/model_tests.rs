@@ -209,3 +209,13 @@ fn a_worker_is_not_its_models_last_once_another_has_welcomed_the_gateway() {
         assert!(second.iter().any(|it| it.fate() == Fate::Complete), "{seed}");
     }
 }
+
+#[test]
+fn a_model_is_served_once_its_restarted_worker_has_welcomed_the_gateway() {
+    let mut scenario = two_models().with(0..1000, Harm::Kill(SECOND_DECODE));
+    (scenario.setup.models.naming, scenario.setup.is_elastic) = (Naming::InWelcomes, true);
+    let mut scenario = scenario.asking(900..1700, None);
+    scenario.scripts.iter_mut().for_each(|it| (it.plan.model, it.plan.max_tokens) = (1, 1));
+    let (_, second) = scenario.records_by_model();
+    assert_eq!(second.last().map(Record::fate), Some(Fate::Complete));
+}
