@@ -115,7 +115,21 @@ The exhaustive check has [late copies](../tools/sim/tests/exhaustive/copies.rs) 
 ## The tries on a GPU
 
 One H200 was asked for, with `tools/gpu/run.py` packed beside vLLM 0.36 and rehearsed on a CPU. No machine started, and the try used up the time for another.
-On 10 January 2027 one was asked for again at 12:38, 12:51, 13:03, 13:15, 13:27, 13:39 and 14:03 UTC. None started.
+On 10 January 2027 one was asked for again at 12:38, 12:51, 13:03, 13:15, 13:27, 13:39, 14:03 and 14:31 UTC. None started. One at 14:44 did.
 Rehearsing found a race in the script's own warm-up, which is mended, and it no longer needs a tokenizer.
-So pinning, streams, events, their rate, polling between steps and `baton up`'s sharing of a GPU are all untried. `tools/gpu/run.py` prints the rates first, and then whether copies and answers are right.
+
+## On an H200
+
+`python tools/gpu/run.py copies answers` passed at its first try, in 163 s. It had vLLM 0.36 with random weights, today's connector, and b867a9ef's `baton`.
+
+**200 of 200 answers were plain vLLM's with the connector alone, and 200 of 200 through the gateway**, with no error in any log-probability. One changed token of a prompt gives an error of at least 1.2. The 25 tests of copies passed on CUDA.
+
+| GB/s, three runs | Out of the GPU | Into it | Of one contiguous copy, by medians |
+|---|---|---|---|
+| One contiguous pinned copy | 54.4; 54.4; 54.5 | 50.2; 51.3; 50.3 | |
+| An 8B model's pages | 36.1; 38.3; 38.1 | 39.1; 39.5; 41.6 | 70% and 79% |
+| One of a 70B model's eight ranks | 28.1; 29.0; 29.9 | 32.5; 36.6; 34.6 | 53% and 69% |
+| MLA | 35.5; 37.4; 36.1 | 37.3; 40.8; 41.9 | 66% and 81% |
+
+**That misses the goal of 80%** in five of six. Aborts, preemptions and late writes did not run there.
 One thing to look at there: a page's seal makes the pool's stride 16 bytes more than a multiple of 128, which may slow a DMA.
