@@ -506,3 +506,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A lost stream's resume got `busy`](a-lost-streams-resume-got-busy.md)
 - [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
 - [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md), which is open
+- [A request that was paused for memory delivered uncommitted tokens](paused-request-delivers-uncommitted-tokens.md)

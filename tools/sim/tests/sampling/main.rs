@@ -11,6 +11,7 @@ mod harm;
 mod keeping;
 mod limits;
 mod no_table;
+mod pauses;
 mod pulls;
 mod refusals;
 mod takeovers;
