@@ -140,6 +140,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Images and adapters, named by their bytes](images-and-adapters.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 - [Baton writes its own rules, and llguidance matches them](llguidance.md)
+- [The gateway keeps its own validator, and matches patterns with no automaton](checking-schemas.md)
 - [Four known issues that no parser can fix](what-no-parser-can-tell.md)
 - [A model's mistakes, and six more families](mistakes-and-families.md)
 - [Every format, tried again](every-format-tried-again.md)

@@ -455,6 +455,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Grammars bent valid answers](a-grammar-bent-valid-answers.md)
 - [A budget for thinking counted from a quoted tag, or not at all](a-budget-counted-from-a-quoted-tag.md)
 - [The gateway's check passed invalid values, and failed valid ones](gaps-in-the-check-of-a-schema.md)
+- [The schema check skipped large patterns, and failed valid trees, enums and numbers](schema-check-skipped-large-patterns.md)
+- [`stop` cut an answer that then broke its `regex`, with 200](stop-cut-a-constrained-answer.md)
 - [A restored replica that voted](a-restored-replica-that-voted.md)
 - [One sick gateway took every request](one-sick-gateway-took-every-request.md)
 - [The losses that went when the table got a disk](losses-that-went-with-the-disk.md)

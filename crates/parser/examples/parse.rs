@@ -36,6 +36,8 @@ struct Answer {
     calls: Vec<Call>,
     has_mistake: bool,
     error: Option<String>,
+    /// Why a gateway would not have begun the answer.
+    refusal: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -65,6 +67,10 @@ fn parse(request: Request) -> Result<Answer, &'static str> {
         let tool = |it: Function| (it.name, vec![Tool::new(it.parameters, it.strict)]);
         let offered = request.tools.into_iter().map(tool).collect();
         setup.tools = Some(Tools::new(format, offered));
+    }
+    let survey = setup.tools.iter().try_for_each(Tools::survey);
+    if let Err(why) = survey.and(setup.constraint.iter().try_for_each(Constraint::survey)) {
+        return Ok(Answer { refusal: Some(why.to_string()), ..Answer::default() });
     }
     let (mut parser, mut pieces) = (Parser::new(setup), Vec::new());
     let result = parser

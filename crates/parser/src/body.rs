@@ -24,7 +24,7 @@ use crate::json::{self, Json};
 use crate::offsets::Offsets;
 use crate::pattern::{Match, Text, WHITESPACE, lead};
 use crate::pieces::{End, Error, Piece, Pieces, Step};
-use crate::schema::Budget;
+use crate::schema::Checker;
 use crate::tools::{Choice, Tools};
 
 pub(crate) struct Body {
@@ -51,8 +51,6 @@ pub(crate) struct Body {
     pub(crate) offsets: Offsets,
     /// The reasoning has ended by its tag, or never began. Until then the engine holds no call to a grammar.
     pub(crate) has_grammar: bool,
-    /// It never does.
-    is_free: bool,
     leeway: Leeway,
     /// Some content is more than whitespace.
     has_text: bool,
@@ -60,7 +58,7 @@ pub(crate) struct Body {
     has_content: bool,
     /// It has either calls or content, so its content may quote an opener.
     is_exclusive: bool,
-    budget: Budget,
+    checker: Checker,
 }
 
 /// What an answer may have if its grammar never began: only what is checked here in that grammar's place.
@@ -115,9 +113,10 @@ struct WholeCall<'a> {
 }
 
 impl Body {
-    pub(crate) fn new(leeway: Leeway, tools: Tools, is_free: bool, is_exclusive: bool) -> Self {
+    pub(crate) fn new(leeway: Leeway, tools: Tools, is_exclusive: bool) -> Self {
         Self {
             is_exclusive: is_exclusive || tools.format.opens_only_at_start,
+            checker: tools.checker(),
             tools,
             state: State::Content,
             call: Call::default(),
@@ -131,11 +130,9 @@ impl Body {
             held_end: 0,
             offsets: Offsets::default(),
             has_grammar: true,
-            is_free,
             leeway,
             has_text: false,
             has_content: false,
-            budget: Budget::new(),
         }
     }
 
@@ -172,7 +169,7 @@ impl Body {
         if self.is_in_call() || self.is_call_due {
             self.written.push_str(&text.rest[..length.unwrap_or(0)]);
         }
-        self.budget.earn(length.unwrap_or(0));
+        self.checker.earn(length.unwrap_or(0));
         Ok(length)
     }
 
@@ -470,10 +467,7 @@ impl Body {
 
     /// The call's last tag has been read.
     fn check_call(&mut self, has_start: bool, pieces: &mut Pieces) -> Result<(), Error> {
-        // Only the start of a section sets the engine's grammar off.
-        let is_set_off = has_start || self.format().section.is_none();
-        let had_grammar = self.has_grammar && !self.is_free && is_set_off;
-        self.call.check(&self.tools, had_grammar, &mut self.budget)?;
+        self.call.check(&self.tools, &mut self.checker)?;
         self.is_call_due = true;
         match (&self.format().section, self.format().closer()) {
             (Some(_), _) => self.state = State::Section { has_start },
@@ -505,8 +499,8 @@ impl Body {
                 (Some(part), Some(length))
             }
             Part::Rewritten(mut reader) => {
-                let Self { call, tools, budget, .. } = self;
-                let length = reader.step(text, &mut Target { call, tools, budget, pieces })?;
+                let Self { call, tools, checker, .. } = self;
+                let length = reader.step(text, &mut Target { call, tools, checker, pieces })?;
                 let has_ended = self.call.depth() == 0;
                 (Some(if has_ended { Part::AfterObject } else { Part::Rewritten(reader) }), length)
             }

@@ -1,10 +1,8 @@
 //! A call that has started and not yet ended: its arguments so far, as JSON.
 
-use serde_json::Value;
-
 use crate::json::{self, Json};
 use crate::pieces::{Error, Piece, Pieces};
-use crate::schema::{self, Argument, Budget};
+use crate::schema::{self, Argument, Checker, Value};
 use crate::tools::Tools;
 
 #[derive(Default)]
@@ -63,32 +61,28 @@ impl Call {
     }
 
     /// Checks the whole arguments.
-    pub(crate) fn check(
-        &self,
-        tools: &Tools,
-        had_grammar: bool,
-        budget: &mut Budget,
-    ) -> Result<(), Error> {
+    pub(crate) fn check(&self, tools: &Tools, checker: &mut Checker) -> Result<(), Error> {
         let (text, namesakes) = (self.arguments.text(), tools.named(&self.name));
         if !json::is_valid(text) {
             return Err(json::malformed());
         }
-        let mut verdict = Ok(());
-        if namesakes.iter().all(|it| it.is_strict) {
+        let mut fault = None;
+        if tools.is_strict(&self.name) {
+            let given = Value::read(text).ok_or_else(json::malformed)?;
             for tool in namesakes {
-                verdict = schema::check_call(tool.schema()?, text, had_grammar, budget);
-                if verdict.is_ok() {
+                fault = checker.check(tool.schema()?, &given)?;
+                if fault.is_none() {
                     break;
                 }
             }
         } else if let ([tool], false) = (namesakes, self.other_readings.is_empty())
-            && let Ok(given) = text.parse()
+            && let Some(given) = Value::read(text)
             && let Some(name) =
-                schema::misread_argument(tool.schema()?, &given, &self.other_readings, budget)?
+                schema::misread_argument(tool.schema()?, &given, &self.other_readings, checker)?
         {
-            verdict = Err(format!("has a `{name:.64}` whose type shows only after its value"));
+            fault = Some(format!("has a `{name:.64}` whose type shows only after its value"));
         }
-        verdict.map_err(|why| Error::new(format!("the call of `{:.64}` {why}", self.name)))
+        fault.map_or(Ok(()), |it| Err(Error::new(format!("the call of `{:.64}` {it}", self.name))))
     }
 
     /// What must follow a broken call's own `arguments`, so that no client can run it. Most need nothing.

@@ -3,11 +3,10 @@
 
 use std::sync::Arc;
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::json;
 use crate::pieces::Error;
-use crate::schema::{self, Budget, Failure};
+use crate::schema::{Checker, Value};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Constraint {
@@ -29,35 +28,31 @@ impl Constraint {
         }
     }
 
-    /// What cannot be checked here is left to the engine, if that has held the content from its start to its end.
-    pub(crate) fn check(&self, content: &str, was_held: bool) -> Result<(), Error> {
-        let unchecked = || match was_held {
-            true => Ok(()),
-            false => Err(Error::new("its content cannot be checked against its constraint")),
+    /// Fails if it has a rule that no content could be checked against.
+    pub fn survey(&self) -> Result<(), Error> {
+        self.as_schema().map_or(Ok(()), |it| Checker::new(it.len()).survey(&it))
+    }
+
+    pub(crate) fn check(&self, content: &str) -> Result<(), Error> {
+        let schema = self.as_schema().ok_or(Error::new("only a whole text keeps to a grammar"))?;
+        let value = match self {
+            Self::Schema(_) => Value::read(content),
+            _ => Some(Value::String(content.into())),
         };
-        let (schema, value) = match self {
-            Self::Schema(_) if !json::is_valid(content) => {
-                return Err(Error::new("its content is not whole JSON"));
-            }
-            Self::Schema(schema) => match (schema.parse::<Value>(), content.parse()) {
-                (Ok(schema), Ok(value)) => (schema, value),
-                // Such as a number that is too large, or deep nesting.
-                (Ok(Value::Object(rules)), _) if rules.keys().all(|it| it == "type") => {
-                    return unchecked();
-                }
-                _ => return Err(Error::new("its content cannot be checked against its schema")),
-            },
-            Self::Regex(regex) => (json!({"pattern": format!("^(?:{regex})$")}), content.into()),
-            Self::Choice(texts) => (json!({"enum": **texts}), content.into()),
-            Self::Grammar => return unchecked(),
-        };
-        let mut budget = Budget::new();
-        budget.earn(content.len());
-        match schema::check(&schema, &value, was_held, &mut budget) {
-            Ok(()) => Ok(()),
-            // A schema's grammar leaves some rules to this check.
-            Err(Failure::TooCostly) if !matches!(self, Self::Schema(_)) => unchecked(),
-            Err(why) => Err(Error::new(format!("its content {why}"))),
+        let value = value.ok_or(Error::new("its content is not whole JSON"))?;
+        let mut checker = Checker::new(schema.len());
+        checker.earn(content.len());
+        let schema = Value::read(&schema).ok_or(Error::of_the_request("its schema is no JSON"))?;
+        let fault = checker.check(&schema, &value)?;
+        fault.map_or(Ok(()), |it| Err(Error::new(format!("its content {it}"))))
+    }
+
+    fn as_schema(&self) -> Option<Arc<str>> {
+        match self {
+            Self::Schema(schema) => Some(schema.clone()),
+            Self::Regex(it) => Some(json!({"pattern": format!("^(?:{it})$")}).to_string().into()),
+            Self::Choice(texts) => Some(json!({"enum": **texts}).to_string().into()),
+            Self::Grammar => None,
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::json;
 use crate::offsets::Offsets;
 use crate::pattern::{Text, WHITESPACE};
 use crate::pieces::{End, Error, Piece, Pieces};
-use crate::schema::Budget;
+use crate::schema::Checker;
 use crate::tools::Tools;
 
 /// Anything longer is content.
@@ -29,15 +29,13 @@ const WORDS: &[&str] = &[
 
 pub(crate) struct Harmony {
     tools: Option<Tools>,
-    /// The engine holds no call to a grammar.
-    is_free: bool,
     message: Message,
     /// The latest message so far, while it is in its header or is a call.
     written: String,
     pub(crate) calls: usize,
     /// Where the content was in the answer.
     pub(crate) offsets: Offsets,
-    budget: Budget,
+    checker: Checker,
 }
 
 enum Message {
@@ -53,10 +51,10 @@ enum Message {
 }
 
 impl Harmony {
-    pub(crate) fn new(tools: Option<Tools>, is_free: bool) -> Self {
-        let (offsets, budget) = (Offsets::default(), Budget::new());
+    pub(crate) fn new(tools: Option<Tools>) -> Self {
+        let checker = tools.as_ref().map_or_else(|| Checker::new(0), Tools::checker);
         let (message, written) = (Message::Header, String::new());
-        Self { tools, is_free, message, written, calls: 0, offsets, budget }
+        Self { tools, message, written, calls: 0, offsets: Offsets::default(), checker }
     }
 
     pub(crate) fn push(&mut self, Text { rest: text, at, .. }: Text, pieces: &mut Pieces) {
@@ -145,13 +143,13 @@ impl Harmony {
             return Ok(());
         };
         let (mut call, arguments) = (Call::new(&name), written[start..].trim_matches(WHITESPACE));
-        self.budget.earn(arguments.len());
+        self.checker.earn(arguments.len());
         let verdict = match arguments.starts_with('{') && json::is_valid(arguments) {
             true => call.write(arguments, &mut Pieces(&mut Vec::new())),
             false if end == End::Length => return Ok(()),
             false => Err(json::malformed()),
         };
-        let last = match verdict.and_then(|()| call.check(tools, !self.is_free, &mut self.budget)) {
+        let last = match verdict.and_then(|()| call.check(tools, &mut self.checker)) {
             Ok(()) => Piece::CallEnd,
             Err(why) if tools.is_strict(&name) => return Err(why),
             Err(_) => Piece::BrokenCall(written.clone()),

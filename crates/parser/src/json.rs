@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use crate::pieces::Error;
 
-const DEPTH_MAX: usize = 100;
+/// Python reads no deeper JSON than this.
+pub(crate) const DEPTH_MAX: usize = 1000;
 
 #[derive(Default)]
 pub(crate) struct Json {

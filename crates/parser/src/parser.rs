@@ -135,7 +135,7 @@ impl Parser {
             reasoning,
             mut tools,
             has_grammar,
-            is_free,
+            is_free: _,
             is_exclusive,
             is_reasoning_secret,
             constraint,
@@ -149,14 +149,12 @@ impl Parser {
             is_reasoning_secret,
             opens_with_call: false,
             phase: match reasoning.map(|it| it.format.opening) {
-                Some(Opening::Header) => {
-                    Phase::Harmony(Box::new(Harmony::new(tools.take(), is_free)))
-                }
+                Some(Opening::Header) => Phase::Harmony(Box::new(Harmony::new(tools.take()))),
                 Some(_) => Phase::Start,
                 None => Phase::Body,
             },
             wrappers: lists.into_iter().flatten().find(|it| !it.is_empty()).unwrap_or_default(),
-            body: tools.map(|tools| Body::new(leeway, tools, is_free, is_exclusive)),
+            body: tools.map(|tools| Body::new(leeway, tools, is_exclusive)),
             unread: String::new(),
             position: 0,
             offsets: Offsets::default(),
@@ -253,7 +251,6 @@ impl Parser {
         let has_call = self.body.as_ref().is_some_and(Body::has_call)
             || matches!(&self.phase, Phase::Harmony(it) if it.calls > 0);
         let is_unfinished = self.has_grammar && matches!(self.phase, Phase::Reasoning);
-        let has_begun = self.body.as_ref().is_none_or(|it| it.has_grammar);
         match (&self.constraint, end) {
             (_, End::Length) => Ok(()),
             (_, End::Stop) if is_unfinished => Err(Error::new("it ends in its reasoning")),
@@ -261,15 +258,13 @@ impl Parser {
                 Err(Error::new("it has no call, though `tool_choice` demands one"))
             }
             // If that grammar never began, the body has judged what came in its place.
-            (None, _) | (Some((Constraint::Grammar, _)), _) => Ok(()),
+            (None, _) | (Some((Constraint::Grammar, _)), End::Stop) => Ok(()),
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
-            (Some((constraint, content)), End::Stop) => constraint.check(content, has_begun),
-            // The engine knows nothing of `stop`. But it has held JSON that is whole.
-            (Some((constraint @ Constraint::Schema(_), content)), _) => constraint
-                .check(content, has_begun)
-                .map_err(|why| Error::new(format!("`stop` has ended it, and {why}"))),
-            // Any other text may be cut short, as the client has asked.
-            (Some(_), End::StopString(_)) => Ok(()),
+            (Some((constraint, content)), End::Stop) => constraint.check(content),
+            // The engine knows nothing of `stop`, so it has not seen to what is left.
+            (Some((constraint, content)), End::StopString(_)) => {
+                constraint.check(content).map_err(|why| why.after("`stop` has ended it, and "))
+            }
         }
     }
 

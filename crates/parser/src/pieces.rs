@@ -32,8 +32,12 @@ pub enum End<'a> {
 
 /// Why a call cannot be read, or why an answer breaks its schema.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{0}")]
-pub struct Error(String);
+#[error("{why}")]
+pub struct Error {
+    why: String,
+    /// The answer may be right, but its request has a schema that it cannot be checked against.
+    pub is_of_the_request: bool,
+}
 
 /// The caller's list of pieces. Text joins the last one, if that is of its kind.
 pub(crate) struct Pieces<'a>(pub(crate) &'a mut Vec<Piece>);
@@ -43,7 +47,15 @@ pub(crate) type Step = Result<Option<usize>, Error>;
 
 impl Error {
     pub(crate) fn new(why: impl Into<String>) -> Self {
-        Self(why.into())
+        Self { why: why.into(), is_of_the_request: false }
+    }
+
+    pub(crate) fn of_the_request(why: impl Into<String>) -> Self {
+        Self { why: why.into(), is_of_the_request: true }
+    }
+
+    pub(crate) fn after(self, cause: &str) -> Self {
+        Self { why: format!("{cause}{}", self.why), ..self }
     }
 
     pub(crate) fn misshapen() -> Self {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::formats::CallFormat;
 use crate::pattern::is_plain;
 use crate::pieces::Error;
+use crate::schema::{Checker, Value};
 
 /// A schema that has been read as a tree takes about this many times the size of its text.
 const TREE_FACTOR: usize = 8;
@@ -63,8 +63,8 @@ impl Tool {
     }
 
     pub(crate) fn schema(&self) -> Result<&Value, Error> {
-        let read = || serde_json::from_str(self.text()).ok();
-        self.schema.get_or_init(read).as_ref().ok_or(Error::new("a tool's schema cannot be read"))
+        let schema = self.schema.get_or_init(|| Value::read(self.text()));
+        schema.as_ref().ok_or_else(|| Error::of_the_request("a tool's schema cannot be read"))
     }
 
     fn text(&self) -> &str {
@@ -83,6 +83,17 @@ impl Tools {
     pub fn bytes_held(&self) -> usize {
         let tools = self.offered.values().flatten();
         tools.map(|it| size_of::<Tool>() + TREE_FACTOR * it.text().len()).sum()
+    }
+
+    /// Fails if a strict tool has a rule that no call could be checked against.
+    pub fn survey(&self) -> Result<(), Error> {
+        let mut checker = self.checker();
+        let mut strict = self.offered.values().flatten().filter(|it| it.is_strict);
+        strict.try_for_each(|it| checker.survey(it.text()))
+    }
+
+    pub(crate) fn checker(&self) -> Checker {
+        Checker::new(self.offered.values().flatten().map(|it| it.text().len()).sum())
     }
 
     pub(crate) fn has_a_strict_one(&self) -> bool {

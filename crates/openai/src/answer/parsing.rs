@@ -337,5 +337,8 @@ pub(super) fn end_of(ending: &Ending) -> End<'_> {
 }
 
 pub(super) fn of_no_use(why: baton_parser::Error) -> Error {
+    if why.is_of_the_request {
+        return Error::invalid(None, format!("The answer cannot be held to its schema: {why}."));
+    }
     Code::InvalidAnswer.saying(format!("The model's answer is of no use: {why}."))
 }

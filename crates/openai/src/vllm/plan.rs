@@ -163,6 +163,10 @@ impl Parsers {
         }
         let tools =
             demands.calls.map(|it| self.tools(it, prompt.is_tagged == Some(false))).transpose()?;
+        let unchecked =
+            |field, why| Error::invalid(field, format!("A schema cannot be used: {why}."));
+        tools.iter().try_for_each(Tools::survey).map_err(|it| unchecked(Some("tools"), it))?;
+        constraint.iter().try_for_each(Constraint::survey).map_err(|it| unchecked(None, it))?;
         let has_grammar = has_grammar && *prompt.has_reasoned != Some(true);
         let marks = Marks {
             special_tokens: self.special_tokens.clone(),
@@ -493,6 +497,25 @@ mod tests {
         assert!(
             parsers.plan(&Bytes, demands(body), prompt).is_err_and(|it| it.param == Some("tools"))
         );
+    }
+
+    #[test]
+    fn a_rule_that_cannot_be_checked_is_refused() {
+        let schema = json!({"not": {"pattern": "(?=a)"}});
+        let tool = json!({"function": {"name": "f", "parameters": schema, "strict": true}});
+        for body in [json!({"tools": [tool]}), json!({"structured_outputs": {"json": schema}})] {
+            let why = refusal("hermes", body, Some(true));
+            assert!(why.contains("lookaround"), "{why}");
+        }
+    }
+
+    fn refusal(format: &str, body: Value, is_tagged: Option<bool>) -> String {
+        let prompt =
+            Prompt { tokens: &[], has_reasoning_parser: false, has_reasoned: &mut None, is_tagged };
+        let plan = known(json!({"tools": format})).unwrap().plan(&Bytes, demands(body), prompt);
+        let error = plan.err().expect("it is refused");
+        assert_eq!(error.code, baton_gateway::Code::InvalidRequest);
+        error.message.to_string()
     }
 
     #[test]

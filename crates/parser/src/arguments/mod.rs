@@ -12,7 +12,7 @@ use crate::call::Call;
 use crate::formats::{Arguments, CallFormat};
 use crate::pattern::Text;
 use crate::pieces::{Error, Pieces, Step};
-use crate::schema::{Allowed, Budget};
+use crate::schema::{Allowed, Checker};
 use crate::tools::Tools;
 
 /// It begins after the object's first brace, and has ended once it has written the last.
@@ -26,7 +26,7 @@ pub(crate) enum Reader {
 pub(crate) struct Target<'a, 'p> {
     pub(crate) call: &'a mut Call,
     pub(crate) tools: &'a Tools,
-    pub(crate) budget: &'a mut Budget,
+    pub(crate) checker: &'a mut Checker,
     pub(crate) pieces: &'a mut Pieces<'p>,
 }
 
@@ -67,6 +67,6 @@ impl Target<'_, '_> {
 
     /// What the schema allows for the next argument.
     fn allowed(&mut self, name: &str) -> Result<Allowed, Error> {
-        Allowed::of(self.tools.named(&self.call.name), self.call.next_argument(name), self.budget)
+        Allowed::of(self.tools.named(&self.call.name), self.call.next_argument(name), self.checker)
     }
 }

@@ -9,7 +9,7 @@ use crate::json;
 use crate::pattern::WHITESPACE;
 use crate::pieces::{Error, Pieces};
 use crate::python::{self, Python, WORDS};
-use crate::schema::{Allowed, Types};
+use crate::schema::{self, Allowed, Types};
 
 pub(crate) struct Value {
     name: String,
@@ -118,9 +118,9 @@ impl Value {
                             format!("the type of the argument `{:.64}` is not known", self.name);
                         return Err(Error::new(why));
                     }
-                    self.note_other_reading(text.as_str().into(), call);
+                    self.note_other_reading(schema::Value::String(text.clone()), call);
                     return call.write(&json, pieces);
-                } else if let Ok(other) = serde_json::from_str(&Python::rewrite_whole(text)) {
+                } else if let Some(other) = schema::Value::read(&Python::rewrite_whole(text)) {
                     self.note_other_reading(other, call);
                 }
                 self.begin_string(call, pieces)?;
@@ -133,7 +133,7 @@ impl Value {
         }
     }
 
-    fn note_other_reading(&self, other: serde_json::Value, call: &mut Call) {
+    fn note_other_reading(&self, other: schema::Value, call: &mut Call) {
         call.other_readings.extend((self.depth == 1).then(|| (self.name.clone(), other)));
     }
 

@@ -1,13 +1,12 @@
 //! The values of `format` that a schema may have. The engine's grammar has the same patterns.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use idna::uts46::{AsciiDenyList, Hyphens, Uts46};
 
 use super::regex::Regex;
-use super::{Budget, TooCostly, Walk};
+use super::{Stop, Walk};
 
 /// Text that IDNA 2008 forbids in a label and UTS 46 allows: RFC 5892, sections 2.6 and A.3 to A.9.
 const FORBIDDEN_IN_LABELS: &str = concat!(
@@ -85,10 +84,12 @@ fn ipv6(group: &str, ipv4: &str) -> String {
 }
 
 impl Walk<'_> {
-    pub(super) fn has_format(&mut self, format: &str, text: &str) -> Result<bool, TooCostly> {
-        let Some(pattern) = pattern_of_format(format) else { return Ok(true) };
-        self.spend(text.len() / 8)?;
-        if !finds(pattern, text) {
+    pub(super) fn has_format(&mut self, format: &str, text: &str) -> Result<bool, Stop> {
+        static REGEXES: LazyLock<BTreeMap<&str, Regex>> =
+            LazyLock::new(|| patterns().iter().map(|(&format, it)| (format, read(it))).collect());
+        let Some(regex) = REGEXES.get(format) else { return Ok(true) };
+        self.spend(4 * text.len())?;
+        if !finds(regex, text) {
             return Ok(false);
         }
         match format {
@@ -104,7 +105,8 @@ impl Walk<'_> {
     }
 
     /// Whether DNS allows that name, by its lengths and by what its Punycode stands for.
-    fn is_in_dns(&mut self, host: &str) -> Result<bool, TooCostly> {
+    fn is_in_dns(&mut self, host: &str) -> Result<bool, Stop> {
+        static FORBIDDEN: LazyLock<Regex> = LazyLock::new(|| read(FORBIDDEN_IN_LABELS));
         if host.len() > 253 || host.split('.').any(|label| label.len() > 63) {
             return Ok(false);
         }
@@ -112,7 +114,7 @@ impl Walk<'_> {
             self.spend(label.len())?;
             let (text, verdict) =
                 Uts46::new().to_unicode(label.as_bytes(), AsciiDenyList::STD3, Hyphens::Check);
-            if verdict.is_err() || finds(FORBIDDEN_IN_LABELS, &text) {
+            if verdict.is_err() || finds(&FORBIDDEN, &text) {
                 return Ok(false);
             }
         }
@@ -120,15 +122,13 @@ impl Walk<'_> {
     }
 }
 
-/// Searches with one of the patterns here. Their automata are small, so a thread keeps them, and no
-/// answer is charged for making them.
-fn finds(pattern: &'static str, text: &str) -> bool {
-    thread_local!(static REGEXES: RefCell<BTreeMap<&'static str, Regex>> = RefCell::default());
-    REGEXES.with_borrow_mut(|regexes| {
-        let free = &mut Budget(usize::MAX);
-        let read = || Regex::new(pattern, free).ok().flatten().expect("it is well formed");
-        regexes.entry(pattern).or_insert_with(read).is_match(text, free).is_ok_and(|it| it)
-    })
+/// Searches with one of the patterns here, which take a few steps for each letter.
+fn finds(regex: &Regex, text: &str) -> bool {
+    regex.is_match(text, &mut { usize::MAX }).is_ok_and(|it| it)
+}
+
+fn read(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("it is well formed")
 }
 
 /// A leap second is the last of a day in UTC. `time` has matched the pattern of its format.

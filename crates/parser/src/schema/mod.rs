@@ -1,120 +1,168 @@
-//! Reads a tool's JSON Schema: for the types of an argument, and to check a strict call or constrained content.
+//! Reads a JSON Schema: for the types of a tool's argument, and to check a strict call or constrained content.
 //!
-//! A client writes the schema and can choose the answer, and a few references can stand for more
-//! branches than could ever be tried. So every step is charged to the answer's [`Budget`].
+//! A check that is skipped has not passed. So `survey` refuses a request with a rule that cannot be read,
+//! and every other rule is checked. That takes at most the schema's size times the answer's, and
+//! mostly their sum. A client can choose both, so every step is charged to the answer's [`Checker`].
 
+mod ecma;
 mod formats;
+mod lists;
+mod number;
 mod readings;
 mod regex;
+mod survey;
 mod types;
 mod validator;
+mod value;
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use percent_encoding::percent_decode_str;
-use serde_json::Value;
 
+pub use self::ecma::in_rusts_syntax;
 pub use self::formats::pattern_of_format;
+use self::lists::Lookup;
 pub(crate) use self::readings::misread_argument;
 use self::regex::Regex;
-pub use self::regex::in_rusts_syntax;
 pub(crate) use self::types::{Allowed, Argument, Types};
-pub(crate) use self::validator::{Failure, check, check_call};
+use self::validator::Verdict;
+pub(crate) use self::value::Value;
+use crate::pieces::Error;
 
 /// A step takes some tens of nanoseconds. They run on a thread that serves other clients, and again for
-/// each replay, so a short answer may have only a few milliseconds of them.
-const STEPS_PER_ANSWER: usize = 1 << 16;
-const STEPS_PER_BYTE: usize = 16;
+/// each replay, so a short request with a short answer may have only a few milliseconds of them.
+const STEPS_PER_ANSWER: usize = 1 << 18;
+const STEPS_PER_BYTE: usize = 32;
+const STEPS_PER_SCHEMA_BYTE: usize = 4;
 
-const DEPTH_MAX: usize = 400;
+/// A request's distinct patterns may name so many of Unicode's tables, such as `\p{L}`.
+const TABLES_MAX: usize = 1024;
 
-/// A walk keeps so many patterns compiled.
-const REGEXES_MAX: usize = 16;
+/// Of schemas within schemas, for a value as deep as any that is read.
+const DEPTH_MAX: usize = 16 * crate::json::DEPTH_MAX;
+/// A walk takes a new piece of stack when less than this is left, which is enough for the deepest value or pattern.
+const STACK_BYTES_MIN: usize = 512 << 10;
 
-/// The steps that an answer has left.
-pub(crate) struct Budget(usize);
+/// The keywords that no grammar holds, each after the last draft that lacks it. They mean nothing there.
+#[rustfmt::skip]
+const LATER_KEYWORDS: [(&str, &str); 6] = [
+    ("draft-04", "contains"), ("draft-06", "if"),
+    ("draft-07", "dependentRequired"), ("draft-07", "dependentSchemas"),
+    ("draft-07", "unevaluatedItems"), ("draft-07", "unevaluatedProperties"),
+];
 
-/// The budget has run out.
-pub(crate) struct TooCostly;
+/// What the checks of one answer share: the steps that are left, and what is costly to read twice.
+pub(crate) struct Checker {
+    steps: usize,
+    tables: usize,
+    regexes: HashMap<String, Regex>,
+    /// By the address of each list. A checker is used only while all of its schemas live.
+    lookups: HashMap<usize, Lookup>,
+}
+
+/// Why a walk has no verdict.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Stop {
+    #[error("it is too costly to check")]
+    TooCostly,
+    #[error("{0} cannot be checked")]
+    Unreadable(&'static str),
+}
 
 /// One walk through a schema.
 struct Walk<'a> {
     root: &'a Value,
-    budget: &'a mut Budget,
+    checker: &'a mut Checker,
+    /// Such as `draft-07`, if it names one of those.
+    draft: Option<&'a str>,
     depth: usize,
-    regexes: BTreeMap<&'a str, Option<Regex>>,
-    /// Such as a pattern that cannot be read. Only a grammar can have seen to it.
-    has_met_unread_rule: bool,
-    has_met_unheld_rule: bool,
+    /// By the addresses of a schema and a value, for each schema that can be reached in several ways.
+    verdicts: HashMap<[*const Value; 2], Verdict<'a>>,
 }
 
-impl Budget {
-    pub(crate) fn new() -> Self {
-        Self(STEPS_PER_ANSWER)
+impl Checker {
+    /// For schemas of so many bytes in all.
+    pub(crate) fn new(bytes: usize) -> Self {
+        let steps = STEPS_PER_ANSWER + STEPS_PER_SCHEMA_BYTE * bytes;
+        Self { steps, tables: TABLES_MAX, regexes: HashMap::new(), lookups: HashMap::new() }
     }
 
     /// Adds what so many bytes of the answer are allowed.
     pub(crate) fn earn(&mut self, bytes: usize) {
-        self.0 += STEPS_PER_BYTE * bytes;
+        self.steps += STEPS_PER_BYTE * bytes;
     }
 
-    fn spend(&mut self, steps: usize) -> Result<(), TooCostly> {
-        self.0 = self.0.checked_sub(steps).ok_or(TooCostly)?;
+    fn spend(&mut self, steps: usize) -> Result<(), Stop> {
+        self.steps = self.steps.checked_sub(steps).ok_or(Stop::TooCostly)?;
         Ok(())
+    }
+
+    fn read_pattern(&mut self, pattern: &str) -> Result<(), Stop> {
+        self.spend(1 + pattern.len() / 32)?;
+        if !self.regexes.contains_key(pattern) {
+            self.spend(2 * pattern.len())?;
+            let tables = self.tables.checked_sub(Regex::tables_in(pattern));
+            self.tables = tables.ok_or(Stop::Unreadable("so many of Unicode's classes"))?;
+            let why = "a pattern that is malformed, or has a lookaround or a back reference,";
+            self.regexes.insert(pattern.into(), Regex::new(pattern).ok_or(Stop::Unreadable(why))?);
+        }
+        Ok(())
+    }
+
+    /// Whether `text` has a match.
+    fn search(&mut self, pattern: &str, text: &str) -> Result<bool, Stop> {
+        self.read_pattern(pattern)?;
+        self.regexes[pattern].is_match(text, &mut self.steps)
+    }
+}
+
+impl From<Stop> for Error {
+    fn from(why: Stop) -> Self {
+        Self::of_the_request(why.to_string())
     }
 }
 
 impl<'a> Walk<'a> {
-    fn new(root: &'a Value, budget: &'a mut Budget) -> Self {
-        Self {
-            root,
-            budget,
-            depth: 0,
-            regexes: BTreeMap::new(),
-            has_met_unread_rule: false,
-            has_met_unheld_rule: false,
-        }
+    fn new(root: &'a Value, checker: &'a mut Checker) -> Self {
+        let mut steps = root["$schema"].as_str().unwrap_or_default().split('/').take(4);
+        let draft = steps.find(|it| it.starts_with("draft-"));
+        Self { root, checker, draft, depth: 0, verdicts: HashMap::new() }
     }
 
-    fn spend(&mut self, steps: usize) -> Result<(), TooCostly> {
-        self.budget.spend(steps)
+    fn spend(&mut self, steps: usize) -> Result<(), Stop> {
+        self.checker.spend(steps)
     }
 
-    fn descend<T, E: From<TooCostly>>(
+    fn descend<T, E: From<Stop>>(
         &mut self,
         visit: impl FnOnce(&mut Self) -> Result<T, E>,
     ) -> Result<T, E> {
         self.spend(if self.depth < DEPTH_MAX { 1 } else { usize::MAX })?;
         self.depth += 1;
-        let result = visit(self);
+        let result = stacker::maybe_grow(STACK_BYTES_MIN, 4 * STACK_BYTES_MIN, || visit(self));
         self.depth -= 1;
         result
     }
 
+    /// Whether the schema's draft has that keyword.
+    fn knows(&self, keyword: &str) -> bool {
+        let lacks = |draft| LATER_KEYWORDS.iter().any(|it| it.1 == keyword && draft <= it.0);
+        !self.draft.is_some_and(lacks)
+    }
+
+    fn rule(&self, schema: &'a Value, keyword: &str) -> Option<&'a Value> {
+        schema.get(keyword).filter(|_| self.knows(keyword))
+    }
+
     /// What a `$ref` points at, if that is within the schema.
-    fn resolve(&mut self, reference: &Value) -> Result<Option<&'a Value>, TooCostly> {
+    fn resolve(&mut self, reference: &Value) -> Result<Option<&'a Value>, Stop> {
         let pointer = reference.as_str().and_then(|it| it.strip_prefix('#'));
         self.spend(pointer.map_or(0, |it| it.len() / 4))?;
-        Ok(pointer.and_then(|it| self.root.pointer(&percent_decode_str(it).decode_utf8().ok()?)))
+        Ok(pointer.and_then(|it| self.root.at(&percent_decode_str(it).decode_utf8().ok()?)))
     }
 
-    /// Whether `text` has a match. With a pattern that cannot be read, that is not known.
-    fn search(&mut self, pattern: &'a str, text: &str) -> Result<Option<bool>, TooCostly> {
-        self.spend(pattern.len() / 16)?;
-        let mut regex = match self.regexes.remove(pattern) {
-            Some(known) => known,
-            None => self.spend(pattern.len()).and_then(|()| Regex::new(pattern, self.budget))?,
-        };
-        self.has_met_unread_rule |= regex.is_none();
-        let verdict = regex.as_mut().map(|it| it.is_match(text, self.budget)).transpose();
-        if self.regexes.len() < REGEXES_MAX {
-            self.regexes.insert(pattern, regex);
-        }
-        verdict
+    fn follow(&mut self, reference: &Value) -> Result<&'a Value, Stop> {
+        let why = "a reference that is no JSON pointer to a part of its own schema";
+        self.resolve(reference)?.ok_or(Stop::Unreadable(why))
     }
-}
-
-/// The items of a keyword that has a list.
-fn items<'a>(schema: &'a Value, keyword: &str) -> &'a [Value] {
-    schema[keyword].as_array().map_or(&[], Vec::as_slice)
 }

@@ -1,8 +1,6 @@
 //! Finds an argument that went out as one type, where the rest of its call shows that another was meant.
 
-use serde_json::Value;
-
-use super::{Budget, TooCostly, Walk, items};
+use super::{Checker, Stop, Value, Walk};
 
 /// With any of these, one argument's type can depend on the others in a way that is not followed.
 const LINKING_KEYWORDS: [&str; 6] =
@@ -20,10 +18,10 @@ pub(crate) fn misread_argument<'a>(
     schema: &Value,
     given: &Value,
     others: &'a [(String, Value)],
-    budget: &mut Budget,
-) -> Result<Option<&'a str>, TooCostly> {
-    let mut walk = Walk::new(schema, budget);
-    if walk.passes(schema, given)? {
+    checker: &mut Checker,
+) -> Result<Option<&'a str>, Stop> {
+    let mut walk = Walk::new(schema, checker);
+    if walk.allows(schema, given)? {
         return Ok(None);
     }
     Ok(walk.find_misread(schema, Readings { given, others })?.map(|index| &*others[index].0))
@@ -35,21 +33,21 @@ impl<'a> Walk<'a> {
         &mut self,
         schema: &'a Value,
         readings: Readings,
-    ) -> Result<Option<usize>, TooCostly> {
+    ) -> Result<Option<usize>, Stop> {
         if LINKING_KEYWORDS.iter().any(|it| schema.get(it).is_some()) {
             return Ok(Some(0));
         }
         for (index, (name, other)) in readings.others.iter().enumerate() {
             self.spend(1)?;
             for rule in self.rules_for(schema, name)? {
-                if !self.passes(rule, &readings.given[name])? && self.passes(rule, other)? {
+                if !self.allows(rule, &readings.given[name])? && self.allows(rule, other)? {
                     return Ok(Some(index));
                 }
             }
         }
         let mut parts = Vec::from_iter(self.resolve(&schema["$ref"])?);
-        parts.extend(items(schema, "allOf"));
-        for branches in ["anyOf", "oneOf"].map(|it| items(schema, it)) {
+        parts.extend(schema["allOf"].items());
+        for branches in ["anyOf", "oneOf"].map(|it| schema[it].items()) {
             let before = parts.len();
             for branch in branches {
                 parts.extend(self.has_tags_of(branch, readings)?.then_some(branch));
@@ -64,16 +62,16 @@ impl<'a> Walk<'a> {
     }
 
     /// Whether each argument whose values a union's branch lists has one of those, in either reading.
-    fn has_tags_of(&mut self, branch: &'a Value, readings: Readings) -> Result<bool, TooCostly> {
+    fn has_tags_of(&mut self, branch: &'a Value, readings: Readings) -> Result<bool, Stop> {
         let branch = self.resolve(&branch["$ref"])?.unwrap_or(branch);
         self.spend(1)?;
-        for (name, rule) in branch["properties"].as_object().into_iter().flatten() {
+        for (name, rule) in branch["properties"].fields() {
             self.spend(1 + readings.others.len() / 8)?;
             let is_tag = rule.get("const").or(rule.get("enum")).is_some();
             if let Some(given) = readings.given.get(name).filter(|_| is_tag) {
                 let other =
                     readings.others.iter().find(|it| it.0 == *name).map_or(given, |it| &it.1);
-                if !self.passes(rule, given)? && !self.passes(rule, other)? {
+                if !self.allows(rule, given)? && !self.allows(rule, other)? {
                     return Ok(false);
                 }
             }

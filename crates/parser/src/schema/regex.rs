@@ -1,132 +1,230 @@
-//! A client's regular expression, as ECMA-262 means it, matched at a cost that is counted.
+//! A client's regular expression, matched at a cost that is counted.
 //!
-//! A lazy DFA makes its states as the text needs them, so its growth shows how much work was done.
+//! Each part of a pattern takes the places in a text where it may begin, and gives those where it may
+//! then end. No automaton is built, so a large class or a large count costs nothing by its size.
 
-use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson;
-use regex_automata::{Anchored, Input};
+use std::collections::HashSet;
 
-use super::{Budget, TooCostly};
+use regex_syntax::hir::{Class, ClassUnicode, Hir, HirKind, Look};
 
-/// The spaces of ECMA-262, as they go between a class's brackets.
-const SPACES: &str =
-    "\t-\r \u{a0}\u{1680}\u{202f}\u{205f}\u{3000}\u{feff}\u{2028}\u{2029}\u{2000}-\u{200a}";
+use super::Stop;
+use super::ecma::in_rusts_syntax;
 
-/// Of a surrogate pair, after its first `\u`.
-const PAIR_LETTERS: usize = r"d83e\udd80".len();
+/// A step is so many ticks, and a tick is one part of a pattern at one place.
+const TICKS_PER_STEP: usize = 8;
+/// What a part costs if it needs lists of its own, and a place if it is hashed.
+const LIST_TICKS: usize = 8;
 
-const NFA_BYTES_MAX: usize = 1 << 20;
+/// Ignoring case makes a wide class so many times as costly to read.
+const FOLDING_FACTOR: usize = 32;
 
-/// How much of each kind of automaton is made in a step.
-const NFA_BYTES_PER_STEP: usize = 128;
-const DFA_BYTES_PER_STEP: usize = 16;
+pub(super) enum Regex {
+    Text(Vec<char>),
+    /// From so many letters of a class to so many.
+    Letters(ClassUnicode, usize, usize),
+    /// It is given the letters before and after a place.
+    Anchor(fn(Option<char>, Option<char>) -> bool),
+    Sequence(Vec<Regex>),
+    Either(Vec<Regex>),
+    Repeat(Box<Regex>, usize, Option<usize>),
+}
 
-pub(super) struct Regex {
-    dfa: DFA,
-    cache: Cache,
-    /// Of the largest state so far. No transition costs more to find than that did.
-    state_bytes: usize,
+/// Places in a text, by their letters and in order.
+type Places = Vec<usize>;
+
+struct Search {
+    text: Vec<char>,
+    ticks_left: usize,
+    /// Where each repeat has been, in each round. Within a round, the same follows a part every time,
+    /// so nothing new comes of going on from one place twice.
+    reached: HashSet<(*const Regex, usize, usize)>,
+    rounds: usize,
 }
 
 impl Regex {
     /// `None` if the pattern cannot be read.
-    pub(super) fn new(pattern: &str, budget: &mut Budget) -> Result<Option<Self>, TooCostly> {
-        let pattern = &in_rusts_syntax(pattern);
-        budget.spend(pattern.len())?;
-        let dfa = DFA::builder()
-            .thompson(thompson::Config::new().nfa_size_limit(Some(NFA_BYTES_MAX)))
-            .build(pattern)
-            .ok();
-        let bytes = dfa.as_ref().map_or(NFA_BYTES_MAX, |it| it.get_nfa().memory_usage());
-        budget.spend(bytes / NFA_BYTES_PER_STEP)?;
-        Ok(dfa.map(|dfa| Self { cache: dfa.create_cache(), dfa, state_bytes: 0 }))
+    pub(super) fn new(pattern: &str) -> Option<Self> {
+        Self::of(&regex_syntax::parse(&in_rusts_syntax(pattern)).ok()?)
     }
 
-    pub(super) fn is_match(&mut self, text: &str, budget: &mut Budget) -> Result<bool, TooCostly> {
-        let Self { dfa, cache, state_bytes } = self;
-        budget.spend(text.len() / 8)?;
-        let is_anchored = dfa.get_nfa().is_always_start_anchored();
-        let input =
-            Input::new(text).anchored(if is_anchored { Anchored::Yes } else { Anchored::No });
-        let mut bytes = cache.memory_usage();
-        let mut charge = |cache: &Cache| {
-            let before = std::mem::replace(&mut bytes, cache.memory_usage());
-            *state_bytes = bytes.saturating_sub(before).max(*state_bytes);
-            budget.spend(*state_bytes / DFA_BYTES_PER_STEP)
-        };
-        let mut state = dfa.start_state_forward(cache, &input).map_err(|_| TooCostly)?;
-        charge(cache)?;
-        for byte in text.bytes() {
-            if state.is_tagged() {
-                return Ok(state.is_match());
+    /// How many of Unicode's tables it takes to read a pattern. Each is some kilobytes.
+    pub(super) fn tables_in(pattern: &str) -> usize {
+        let count = |marks: &[&str]| marks.iter().map(|it| pattern.matches(it).count()).sum();
+        let flags = |it: &str| it.chars().take_while(char::is_ascii_alphabetic).any(|it| it == 'i');
+        let mut tables: usize = count(&[r"\p", r"\P"]);
+        if pattern.split("(?").skip(1).any(flags) {
+            let ends = pattern.split('-').skip(1);
+            tables += ends.filter(|it| !it.starts_with(|it: char| it.is_ascii())).count();
+            tables += count(&[r"\S", r"\W", r"\D", r"-\", "[:^"]);
+            tables *= FOLDING_FACTOR;
+        }
+        tables
+    }
+
+    fn of(tree: &Hir) -> Option<Self> {
+        let all = |parts: &[Hir]| parts.iter().map(Self::of).collect::<Option<_>>();
+        Some(match tree.kind() {
+            HirKind::Empty => Self::Text(Vec::new()),
+            HirKind::Literal(it) => Self::Text(str::from_utf8(&it.0).ok()?.chars().collect()),
+            HirKind::Class(Class::Unicode(it)) => Self::Letters(it.clone(), 1, 1),
+            HirKind::Class(Class::Bytes(it)) => Self::Letters(it.to_unicode_class()?, 1, 1),
+            HirKind::Look(look) => Self::Anchor(match look {
+                Look::Start => |before, _| before.is_none(),
+                Look::End => |_, after| after.is_none(),
+                Look::StartLF => |before, _| before.is_none_or(|it| it == '\n'),
+                Look::EndLF => |_, after| after.is_none_or(|it| it == '\n'),
+                Look::WordAscii => |before, after| is_of_a_word(before) != is_of_a_word(after),
+                Look::WordAsciiNegate => {
+                    |before, after| is_of_a_word(before) == is_of_a_word(after)
+                }
+                _ => return None,
+            }),
+            HirKind::Capture(it) => Self::of(&it.sub)?,
+            HirKind::Concat(parts) => Self::Sequence(all(parts)?),
+            HirKind::Alternation(ways) => Self::Either(all(ways)?),
+            HirKind::Repetition(it) => {
+                let (least, most) = (it.min as usize, it.max.map(|it| it as usize));
+                match Self::of(&it.sub)? {
+                    Self::Letters(class, 1, 1) => {
+                        Self::Letters(class, least, most.unwrap_or(usize::MAX))
+                    }
+                    part => Self::Repeat(part.into(), least, most),
+                }
             }
-            let is_new = dfa.next_state_untagged(cache, state, byte).is_unknown();
-            state = dfa.next_state(cache, state, byte).map_err(|_| TooCostly)?;
-            if is_new {
-                charge(cache)?;
+        })
+    }
+
+    /// Whether any part of `text` matches. It takes what that has cost from `steps`.
+    pub(super) fn is_match(&self, text: &str, steps: &mut usize) -> Result<bool, Stop> {
+        let (text, ticks_left) =
+            (Vec::from_iter(text.chars()), steps.saturating_mul(TICKS_PER_STEP));
+        let (starts, mut ends) = (Places::from_iter(0..=text.len()), Places::new());
+        let mut search = Search { text, ticks_left, reached: HashSet::new(), rounds: 0 };
+        let result = search.add_ends(self, &starts, 0, &mut ends);
+        *steps = search.ticks_left / TICKS_PER_STEP;
+        result.map(|()| !ends.is_empty())
+    }
+}
+
+impl Search {
+    fn spend(&mut self, ticks: usize) -> Result<(), Stop> {
+        self.ticks_left = self.ticks_left.checked_sub(ticks).ok_or(Stop::TooCostly)?;
+        Ok(())
+    }
+
+    fn ends(&mut self, part: &Regex, starts: &[usize], round: usize) -> Result<Places, Stop> {
+        let mut ends = Places::new();
+        self.add_ends(part, starts, round, &mut ends)?;
+        ends.sort();
+        ends.dedup();
+        self.spend(LIST_TICKS + ends.len()).map(|()| ends)
+    }
+
+    /// What it adds may be in any order.
+    fn add_ends(
+        &mut self,
+        part: &Regex,
+        starts: &[usize],
+        round: usize,
+        ends: &mut Places,
+    ) -> Result<(), Stop> {
+        self.spend(starts.len())?;
+        match part {
+            Regex::Text(wanted) => {
+                for &start in starts {
+                    let pairs = wanted.iter().zip(&self.text[start..]);
+                    let length = pairs.take_while(|(one, other)| one == other).count();
+                    self.spend(length / 4)?;
+                    if length == wanted.len() {
+                        ends.push(start + length);
+                    }
+                }
+            }
+            Regex::Letters(class, least, most) => {
+                // The starts are in order, so no letter is read twice and no end is added twice.
+                let (mut read, mut added) = (0, 0);
+                for &start in starts {
+                    read = read.max(start);
+                    let unread = self.text[read..].iter().take(most - (read - start));
+                    let length = unread.take_while(|&&it| has(class, it)).count();
+                    self.spend(2 * length)?;
+                    read += length;
+                    if start + least <= read {
+                        ends.extend(added.max(start + least)..=read);
+                        added = read + 1;
+                    }
+                }
+            }
+            Regex::Anchor(holds) => {
+                let letter = |at: usize| self.text.get(at).copied();
+                ends.extend(
+                    starts.iter().filter(|&&at| holds(letter(at.wrapping_sub(1)), letter(at))),
+                );
+            }
+            Regex::Sequence(parts) => {
+                let mut places = self.ends(&parts[0], starts, round)?;
+                for part in &parts[1..] {
+                    if places.is_empty() {
+                        break;
+                    }
+                    places = self.ends(part, &places, round)?;
+                }
+                ends.extend(places);
+            }
+            Regex::Either(ways) => {
+                ways.iter().try_for_each(|it| self.add_ends(it, starts, round, ends))?
+            }
+            Regex::Repeat(part, least, most) => {
+                self.add_ends_of_repeat(part, (*least, *most), starts.into(), round, ends)?
             }
         }
-        Ok(state.is_match() || dfa.next_eoi_state(cache, state).map_err(|_| TooCostly)?.is_match())
+        Ok(())
+    }
+
+    fn add_ends_of_repeat(
+        &mut self,
+        part: &Regex,
+        (least, most): (usize, Option<usize>),
+        mut places: Places,
+        outer: usize,
+        ends: &mut Places,
+    ) -> Result<(), Stop> {
+        // What follows a repeat that is still counted differs each time.
+        for count in 1..=least {
+            let round = if count == least && most.is_none() { outer } else { self.new_round() };
+            let next = self.ends(part, &places, round)?;
+            if next == places {
+                break;
+            }
+            places = next;
+        }
+        // A place is first reached with the fewest repeats, which leaves the most to come.
+        let round = if most.is_none() { outer } else { self.new_round() };
+        for count in least.. {
+            self.spend(LIST_TICKS * places.len())?;
+            places.retain(|&it| self.reached.insert((part, round, it)));
+            ends.extend(&places);
+            if places.is_empty() || Some(count) == most {
+                break;
+            }
+            places = self.ends(part, &places, round)?;
+        }
+        Ok(())
+    }
+
+    fn new_round(&mut self) -> usize {
+        self.rounds += 1;
+        self.rounds
     }
 }
 
-/// Respells a pattern for Rust's `regex`, where classes nest and have operators, and `\d` is not only ASCII.
-pub fn in_rusts_syntax(pattern: &str) -> String {
-    let (mut rust, mut letters, mut is_in_class) =
-        (String::new(), pattern.chars().peekable(), false);
-    let literal = |letter: char| format!(r"\x{{{:x}}}", u32::from(letter));
-    while let Some(letter) = letters.next() {
-        let escaped = if letter == '\\' { letters.next() } else { None };
-        let class = |members| {
-            format!("[{}{members}]", if escaped.is_some_and(char::is_uppercase) { "^" } else { "" })
-        };
-        rust += &match (letter, escaped) {
-            (_, Some('s' | 'S')) => class(SPACES),
-            (_, Some('d' | 'D')) => class("0-9"),
-            (_, Some('w' | 'W')) => class("0-9A-Za-z_"),
-            (_, Some('b')) if is_in_class => literal('\x08'),
-            (_, Some(it @ ('b' | 'B'))) => format!(r"(?-u:\{it})"),
-            (_, Some('0')) if !letters.peek().is_some_and(char::is_ascii_digit) => literal('\0'),
-            (_, Some('c')) if let Some(it) = letters.next_if(char::is_ascii_alphabetic) => {
-                literal(char::from(it as u8 % 32))
-            }
-            (_, Some('u')) if let Some(it) = surrogate_pair(&letters) => {
-                letters.nth(PAIR_LETTERS - 1);
-                literal(it)
-            }
-            (_, Some(it)) if it.is_ascii_alphanumeric() => format!(r"\{it}"),
-            (_, Some(it)) => literal(it),
-            ('[' | '&' | '~', _) if is_in_class => literal(letter),
-            ('.', _) if !is_in_class => r"[^\n\r\u2028\u2029]".into(),
-            // A brace that begins no count stands for itself.
-            ('{', _)
-                if !letters.peek().is_some_and(char::is_ascii_digit) && !takes_braces(&rust) =>
-            {
-                literal(letter)
-            }
-            // It begins no range if a class follows it, and two are no operator.
-            ('-', _) if is_in_class => {
-                let next = String::from_iter(letters.clone().take(2)).to_ascii_lowercase();
-                let is_plain = [r"\s", r"\d", r"\w"].contains(&&*next)
-                    || rust.ends_with(['-', '['])
-                    || rust.ends_with("[^");
-                if is_plain { literal(letter) } else { letter.into() }
-            }
-            _ => {
-                is_in_class = letter == '[' || (is_in_class && letter != ']');
-                letter.into()
-            }
-        };
-    }
-    rust.replace("[^]", "(?s:.)")
+fn has(class: &ClassUnicode, letter: char) -> bool {
+    let ranges = class.ranges();
+    ranges
+        .get(ranges.partition_point(|it| it.end() < letter))
+        .is_some_and(|it| it.start() <= letter)
 }
 
-fn takes_braces(start: &str) -> bool {
-    [r"\p", r"\P", r"\u", r"\x"].iter().any(|it| start.ends_with(it))
-}
-
-/// The letter that `rest` begins with, if that is two escapes of UTF-16 without the first `\u`.
-fn surrogate_pair(rest: &(impl Iterator<Item = char> + Clone)) -> Option<char> {
-    let pair = String::from_iter(rest.clone().take(PAIR_LETTERS));
-    serde_json::from_str(&format!(r#""\u{pair}""#)).ok().filter(|&it| it > '\u{ffff}')
+fn is_of_a_word(letter: Option<char>) -> bool {
+    letter.is_some_and(|it| it.is_ascii_alphanumeric() || it == '_')
 }

@@ -2,9 +2,7 @@
 
 use std::ops::BitOr;
 
-use serde_json::Value;
-
-use super::{Budget, TooCostly, Walk, items};
+use super::{Checker, Stop, Value, Walk};
 use crate::pieces::Error;
 use crate::tools::Tool;
 
@@ -55,17 +53,18 @@ impl Types {
         match value {
             Value::Null => Self::NULL,
             Value::Bool(_) => Self::BOOLEAN,
-            Value::Number(it) if it.as_f64().is_some_and(|it| it.fract() != 0.0) => Self::FRACTION,
+            Value::Number(it) if !it.is_integer() => Self::FRACTION,
             Value::Number(_) => Self::INTEGER,
             Value::String(_) => Self::STRING,
             Value::Array(_) => Self::ARRAY,
             Value::Object(_) => Self::OBJECT,
+            Value::TooDeep => Self::ALL,
         }
     }
 
     /// Reads a schema's `type`. `None` if it has none, or has a name that is not known.
     pub(super) fn named(names: &Value) -> Option<Self> {
-        let names = names.as_array().map_or(std::slice::from_ref(names), Vec::as_slice);
+        let names = if let Value::Array(it) = names { it } else { std::slice::from_ref(names) };
         let names = names.iter().take(8).map(|it| it.as_str().filter(|it| it.len() <= 64));
         Self::union(names.map(|it| Self::spelled(&it?.to_lowercase())))
     }
@@ -112,24 +111,18 @@ impl BitOr for Types {
     }
 }
 
-impl From<TooCostly> for Error {
-    fn from(_: TooCostly) -> Self {
-        Self::new("a tool's schema is too costly to read")
-    }
-}
-
 impl Allowed {
     /// For an argument in a call of any of those tools.
     pub(crate) fn of(
         tools: &[Tool],
         argument: Argument,
-        budget: &mut Budget,
+        checker: &mut Checker,
     ) -> Result<Self, Error> {
         let name = argument.name;
         let mut allowed = Self::default();
         for tool in tools {
             let root = tool.schema()?;
-            let mut walk = Walk::new(root, budget);
+            let mut walk = Walk::new(root, checker);
             let types = walk.types(root, Some(argument), &mut allowed)?;
             if walk.has_longer_name(name)? {
                 return Err(Error::new(format!("a `>` may have cut the name `{name:.64}` short")));
@@ -143,12 +136,12 @@ impl Allowed {
     pub(crate) fn at<'p>(
         tools: &[Tool],
         path: impl Iterator<Item = (&'p str, Option<usize>)> + Clone,
-        budget: &mut Budget,
+        checker: &mut Checker,
     ) -> Result<Self, Error> {
         let mut allowed = Self::default();
         for tool in tools {
             let root = tool.schema()?;
-            let (mut walk, mut schemas) = (Walk::new(root, budget), vec![root]);
+            let (mut walk, mut schemas) = (Walk::new(root, checker), vec![root]);
             for step in path.clone() {
                 for outer in std::mem::take(&mut schemas) {
                     walk.find_inner(outer, step, &mut schemas)?;
@@ -170,18 +163,18 @@ impl<'a> Walk<'a> {
         schema: &'a Value,
         step @ (name, index): (&str, Option<usize>),
         found: &mut Vec<&'a Value>,
-    ) -> Result<(), TooCostly> {
+    ) -> Result<(), Stop> {
         found.extend(match index {
-            Some(index) => schema["prefixItems"].get(index).or(schema.get("items")),
+            Some(index) => schema["prefixItems"].items().get(index).or(schema.get("items")),
             None => schema["properties"].get(name).or(schema.get("additionalProperties")),
         });
-        let parts = ["allOf", "anyOf", "oneOf"].into_iter().flat_map(|it| items(schema, it));
+        let parts = ["allOf", "anyOf", "oneOf"].into_iter().flat_map(|it| schema[it].items());
         let mut parts = parts.chain(self.resolve(&schema["$ref"])?);
         parts.try_for_each(|it| self.descend(|walk| walk.find_inner(it, step, found)))
     }
 
     /// Whether a property's name begins so, and goes on with what would end its tag.
-    fn has_longer_name(&mut self, name: &str) -> Result<bool, TooCostly> {
+    fn has_longer_name(&mut self, name: &str) -> Result<bool, Stop> {
         let Some(properties) = self.root["properties"].as_object() else { return Ok(false) };
         self.spend(properties.len() / 4)?;
         let mut rests = properties.keys().filter_map(|it| it.strip_prefix(name));
@@ -201,16 +194,16 @@ impl<'a> Walk<'a> {
                 None => walk.own_types(schema, found)?,
             };
             let target = walk.resolve(&schema["$ref"])?;
-            if types.is_none() && target.is_none() && schema["$ref"].is_string() {
+            if types.is_none() && target.is_none() && schema["$ref"].as_str().is_some() {
                 return Err(Error::new(
                     "an argument's type is behind a `$ref` that cannot be followed",
                 ));
             }
-            for part in target.into_iter().chain(items(schema, "allOf")) {
+            for part in target.into_iter().chain(schema["allOf"].items()) {
                 types = both(types, walk.types(part, property, found)?);
             }
             let mut branches = None;
-            for branch in items(schema, "anyOf").iter().chain(items(schema, "oneOf")) {
+            for branch in schema["anyOf"].items().iter().chain(schema["oneOf"].items()) {
                 if walk.is_ruled_out(branch, property)? {
                     continue;
                 }
@@ -221,7 +214,7 @@ impl<'a> Walk<'a> {
             if types.is_none() {
                 types = walk.conditional_types(schema, property, found)?;
             }
-            let is_nullable = property.is_none() && schema["nullable"] == true;
+            let is_nullable = property.is_none() && schema["nullable"].is_true();
             Ok(types.map(|it| if is_nullable { it | Types::NULL } else { it }))
         })
     }
@@ -231,27 +224,28 @@ impl<'a> Walk<'a> {
         &mut self,
         branch: &'a Value,
         property: Option<Argument>,
-    ) -> Result<bool, TooCostly> {
+    ) -> Result<bool, Stop> {
         let branch = self.resolve(&branch["$ref"])?.unwrap_or(branch);
         if let Some(Argument { earlier, other_readings, .. }) =
-            property.filter(|_| branch["properties"].is_object())
+            property.filter(|_| branch["properties"].as_object().is_some())
         {
             self.spend(earlier.len() / 16 + earlier.matches(',').count())?;
-            let earlier: Value = serde_json::from_str(&format!("{earlier}}}")).unwrap_or_default();
-            for (name, value) in earlier.as_object().into_iter().flatten() {
+            let earlier = Value::read(&format!("{earlier}}}")).unwrap_or_default();
+            for (name, value) in earlier.fields() {
                 let schema = &branch["properties"][name];
-                if self.passes(schema, value)? {
+                if self.allows(schema, value)? {
                     continue;
                 }
                 self.spend(other_readings.len() / 4)?;
                 match other_readings.iter().find(|it| it.0 == *name) {
-                    Some((_, other)) if self.passes(schema, other)? => {}
+                    Some((_, other)) if self.allows(schema, other)? => {}
                     _ => return Ok(true),
                 }
             }
         }
         let not = &branch["not"];
-        Ok(branch == false || not == true || not.as_object().is_some_and(|it| it.is_empty()))
+        let is_void = not.is_true() || not.as_object().is_some_and(|it| it.is_empty());
+        Ok(is_void || *branch == Value::Bool(false))
     }
 
     /// The types under keywords that hold only for some values, and a string in case none of them holds.
@@ -281,24 +275,21 @@ impl<'a> Walk<'a> {
         if let Some(property) = schema["properties"].get(name) {
             return self.types(property, None, found);
         }
-        for (pattern, property) in schema["patternProperties"].as_object().into_iter().flatten() {
-            if self.search(pattern, name)? == Some(true) {
+        for (pattern, property) in schema["patternProperties"].fields() {
+            if self.checker.search(pattern, name)? {
                 return self.types(property, None, found);
             }
         }
         self.types(&schema["additionalProperties"], None, found)
     }
 
-    fn own_types(
-        &mut self,
-        schema: &Value,
-        found: &mut Allowed,
-    ) -> Result<Option<Types>, TooCostly> {
+    fn own_types(&mut self, schema: &Value, found: &mut Allowed) -> Result<Option<Types>, Stop> {
         let mut of_values = None;
-        for value in schema.get("const").into_iter().chain(items(schema, "enum")) {
+        for value in schema.get("const").into_iter().chain(schema["enum"].items()) {
             self.spend(1 + value.as_str().map_or(0, |it| it.len() / 16))?;
             found.listed.extend(value.as_str().map(str::to_owned));
-            let kind = if value.is_string() { Types::LISTED_STRING } else { Types::of(value) };
+            let kind =
+                if value.as_str().is_some() { Types::LISTED_STRING } else { Types::of(value) };
             of_values = either(of_values, Some(kind));
         }
         let implied = [
@@ -309,7 +300,7 @@ impl<'a> Walk<'a> {
         ];
         let implied = implied.iter().find(|it| schema.get(it.0).is_some()).map(|it| it.1);
         let own = Types::named(&schema["type"]).or(implied);
-        if own.or(of_values).is_none() && !schema["type"].is_null() {
+        if own.or(of_values).is_none() && schema["type"] != Value::Null {
             found.is_unknown = true;
             return Ok(Some(Types::ALL));
         }

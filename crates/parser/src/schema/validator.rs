@@ -1,103 +1,104 @@
 //! Checks a value against its schema, as JSON Schema 2020-12 has it.
 //!
 //! It also reads the older drafts' lists of `items` and boolean bounds, as the engine's grammar does.
-//! A `pattern` that cannot be read is left to the grammar that held the value, if one did.
 
-use std::cmp::Ordering;
 use std::collections::HashSet;
+use std::{mem, ptr};
 
-use serde_json::{Map, Number, Value};
+use super::number::Number;
+use super::{Checker, Stop, Types, Value, Walk};
 
-use super::{Budget, TooCostly, Types, Walk, items};
+/// It takes so many steps to look for a verdict and to keep it.
+const REMEMBERING_STEPS: usize = 4;
 
-/// A grammar does not hold the schemas within these, so it has seen to none of their patterns.
-#[rustfmt::skip]
-const UNHELD_KEYWORDS: [&str; 7] = [
-    "not", "if", "contains", "dependencies", "dependentSchemas", "unevaluatedItems", "unevaluatedProperties",
-];
+/// The first rule that a value breaks, if any.
+pub(super) type Verdict<'a> = Option<Breach<'a>>;
 
-/// Its text ends the sentence "the value ...".
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Failure {
-    #[error("breaks `{keyword}` at `${path:.200}`")]
-    Broken { keyword: String, path: String },
-    #[error("has a `pattern` or a `$ref` that cannot be checked, and no grammar held it")]
-    NeedsGrammar,
-    #[error("is too costly to check against its schema")]
-    TooCostly,
+#[derive(Clone, Copy)]
+pub(super) struct Breach<'a> {
+    keyword: &'a str,
+    /// The part of the value that breaks it.
+    part: *const Value,
 }
 
-pub(crate) fn check(
-    schema: &Value,
-    value: &Value,
-    had_grammar: bool,
-    budget: &mut Budget,
-) -> Result<(), Failure> {
-    let mut walk = Walk::new(schema, budget);
-    let verdict = walk.validate(schema, value);
-    let was_held = had_grammar && !walk.has_met_unheld_rule;
-    if walk.has_met_unread_rule && !was_held { Err(Failure::NeedsGrammar) } else { verdict }
-}
-
-/// An error ends the sentence "the call ...".
-pub(crate) fn check_call(
-    schema: &Value,
-    arguments: &str,
-    had_grammar: bool,
-    budget: &mut Budget,
-) -> Result<(), String> {
-    let value =
-        serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
-    check(schema, &value, had_grammar, budget).map_err(|it| it.to_string())
-}
-
-impl From<TooCostly> for Failure {
-    fn from(_: TooCostly) -> Self {
-        Self::TooCostly
-    }
-}
-
-impl Failure {
-    fn within(mut self, step: impl FnOnce() -> String) -> Self {
-        if let Self::Broken { path, .. } = &mut self {
-            path.insert_str(0, &step());
-        }
-        self
+impl Checker {
+    /// What is wrong with a value, if anything. It ends the sentence "the value ...".
+    pub(crate) fn check(&mut self, schema: &Value, value: &Value) -> Result<Option<String>, Stop> {
+        let breach = Walk::new(schema, self).validate(schema, value)?;
+        Ok(breach.map(|Breach { keyword, part }| {
+            format!("breaks `{keyword}` at `${:.200}`", value.path_to(part).unwrap_or_default())
+        }))
     }
 }
 
 impl<'a> Walk<'a> {
-    fn validate(&mut self, schema: &'a Value, value: &Value) -> Result<(), Failure> {
-        let broken =
-            |keyword: &str| Failure::Broken { keyword: keyword.into(), path: String::new() };
-        self.descend(|walk| {
-            if schema == false {
-                return Err(broken("false"));
-            } else if value.is_null() && schema["nullable"] == true {
-                return Ok(());
-            }
-            for (keyword, rule) in schema.as_object().into_iter().flatten() {
-                walk.spend(1)?;
-                walk.has_met_unheld_rule |= UNHELD_KEYWORDS.contains(&keyword.as_str());
-                if !walk.holds(schema, keyword, rule, value)? {
-                    return Err(broken(keyword));
+    /// For a value that is no part of one whose verdicts are remembered, and may not outlive this call.
+    pub(super) fn allows(&mut self, schema: &'a Value, value: &Value) -> Result<bool, Stop> {
+        let others = mem::take(&mut self.verdicts);
+        let verdict = self.passes(schema, value);
+        self.verdicts = others;
+        verdict
+    }
+
+    fn passes(&mut self, schema: &'a Value, value: &Value) -> Result<bool, Stop> {
+        Ok(self.validate(schema, value)?.is_none())
+    }
+
+    /// Finds each verdict once, however many ways lead to it.
+    fn remembered(&mut self, schema: &'a Value, value: &Value) -> Result<Verdict<'a>, Stop> {
+        self.spend(REMEMBERING_STEPS)?;
+        let key = [schema, value].map(ptr::from_ref);
+        if let Some(&verdict) = self.verdicts.get(&key) {
+            return Ok(verdict);
+        }
+        let verdict = self.validate(schema, value)?;
+        self.verdicts.insert(key, verdict);
+        Ok(verdict)
+    }
+
+    fn validate(&mut self, schema: &'a Value, value: &Value) -> Result<Verdict<'a>, Stop> {
+        let breach = |keyword| Some(Breach { keyword, part: value });
+        self.descend(|walk| match (schema, value) {
+            (Value::Bool(false), _) => Ok(breach("false")),
+            (Value::TooDeep, _) | (Value::Object(_), Value::TooDeep) => Err(Stop::TooCostly),
+            (_, Value::Null) if schema["nullable"].is_true() => Ok(None),
+            (Value::Object(rules), _) => {
+                // With another type, no other rule is reached. The survey counts on that.
+                if Types::named(&schema["type"]).is_some_and(|it| !it.has(Types::of(value))) {
+                    return Ok(breach("type"));
+                }
+                for (keyword, rule) in rules {
+                    walk.spend(1)?;
+                    let verdict = match keyword.as_str() {
+                        keyword if !walk.knows(keyword) => None,
+                        "$ref" | "$dynamicRef" if rule.as_str().is_some() => {
+                            let target = walk.follow(rule)?;
+                            walk.remembered(target, value)?
+                        }
+                        "allOf" => walk.first_breach(rule.items().iter().map(|it| (it, value)))?,
+                        _ if walk.holds(schema, keyword, rule, value)? => None,
+                        _ => breach(keyword),
+                    };
+                    if verdict.is_some() {
+                        return Ok(verdict);
+                    }
+                }
+                match value {
+                    Value::Array(_) => walk.validate_items(schema, value),
+                    Value::Object(_) => walk.validate_fields(schema, value),
+                    _ => Ok(None),
                 }
             }
-            match value {
-                Value::Array(_) => walk.validate_items(schema, value),
-                Value::Object(_) => walk.validate_fields(schema, value),
-                _ => Ok(()),
-            }
+            _ => Ok(None),
         })
     }
 
-    pub(super) fn passes(&mut self, schema: &'a Value, value: &Value) -> Result<bool, TooCostly> {
-        match self.validate(schema, value) {
-            Ok(()) => Ok(true),
-            Err(Failure::Broken { path, .. }) => self.spend(4 + path.len()).map(|()| false),
-            Err(Failure::NeedsGrammar) => Ok(false),
-            Err(Failure::TooCostly) => Err(TooCostly),
-        }
+    fn first_breach<'v>(
+        &mut self,
+        pairs: impl IntoIterator<Item = (&'a Value, &'v Value)>,
+    ) -> Result<Verdict<'a>, Stop> {
+        let mut verdicts = pairs.into_iter().map(|(schema, value)| self.validate(schema, value));
+        verdicts.find_map(Result::transpose).transpose()
     }
 
     fn holds(
@@ -106,130 +107,122 @@ impl<'a> Walk<'a> {
         keyword: &str,
         rule: &'a Value,
         value: &Value,
-    ) -> Result<bool, Failure> {
-        let list = rule.as_array().map_or(&[][..], Vec::as_slice);
-        let is_within = |size: usize| {
-            let is_kept = |limit| match keyword.starts_with("min") {
-                true => size as f64 >= limit,
-                false => size as f64 <= limit,
-            };
-            rule.as_f64().is_none_or(is_kept)
-        };
+    ) -> Result<bool, Stop> {
+        let is_within = |size: usize| keeps_bound(keyword, rule, &size.into());
         Ok(match (keyword, value) {
-            ("type", _) => Types::named(rule).is_none_or(|it| it.has(Types::of(value))),
             ("const", _) => self.are_equal(rule, value)?,
             ("enum", _) => {
-                let mut verdicts = list.iter().map(|it| self.are_equal(it, value));
-                verdicts.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?
+                let listed = self.candidates(keyword, rule.items(), value)?;
+                self.count(listed, 1, |walk, it| walk.are_equal(it, value))? == 1
             }
-            ("$ref" | "$dynamicRef", _) => match self.resolve(rule)? {
-                Some(target) => self.validate(target, value).map(|()| true)?,
-                None => {
-                    self.has_met_unread_rule = true;
-                    false
-                }
-            },
-            ("allOf", _) => {
-                list.iter().try_for_each(|it| self.validate(it, value)).map(|()| true)?
+            ("anyOf" | "oneOf", _) => {
+                let branches = self.candidates(keyword, rule.items(), value)?;
+                let enough = if keyword == "anyOf" { 1 } else { 2 };
+                self.count(branches, enough, |walk, it| walk.passes(it, value))? == 1
             }
-            ("anyOf", _) => {
-                let mut verdicts = list.iter().map(|it| self.passes(it, value));
-                verdicts.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?
-            }
-            ("oneOf", _) => self.count(list, |walk, it| Ok(walk.passes(it, value)?))? == 1,
             ("not", _) => !self.passes(rule, value)?,
             ("if", _) => {
                 let branch = if self.passes(rule, value)? { "then" } else { "else" };
                 self.passes(&schema[branch], value)?
             }
-            ("exclusiveMinimum" | "exclusiveMaximum", Value::Number(number)) if rule == true => {
-                let limit = schema[keyword["exclusive".len()..].to_lowercase()].as_number();
-                limit.is_none_or(|limit| holds_for_number(keyword, limit, number))
+            ("minimum" | "maximum", Value::Number(number)) => keeps_bound(keyword, rule, number),
+            ("exclusiveMinimum", Value::Number(number)) => {
+                let limit = if rule.is_true() { &schema["minimum"] } else { rule };
+                limit.as_number().is_none_or(|it| number > it)
             }
-            (_, Value::Number(number)) => {
-                rule.as_number().is_none_or(|limit| holds_for_number(keyword, limit, number))
+            ("exclusiveMaximum", Value::Number(number)) => {
+                let limit = if rule.is_true() { &schema["maximum"] } else { rule };
+                limit.as_number().is_none_or(|it| number < it)
+            }
+            ("multipleOf", Value::Number(number)) if let Some(factor) = rule.as_number() => {
+                self.spend(4 + number.digits.len() / 2)?;
+                Self::divides(factor, number)?
             }
             ("minLength" | "maxLength", Value::String(text)) => {
                 self.spend(text.len() / 64)?;
                 is_within(text.chars().count())
             }
             ("pattern", Value::String(text)) => {
-                self.search(rule.as_str().unwrap_or_default(), text)?.unwrap_or(true)
+                self.checker.search(rule.as_str().unwrap_or_default(), text)?
             }
             ("format", Value::String(text)) => {
                 self.has_format(rule.as_str().unwrap_or_default(), text)?
             }
-            ("minItems" | "maxItems", Value::Array(values)) => is_within(values.len()),
-            ("uniqueItems", Value::Array(values)) if rule == true => {
-                let mut seen = HashSet::new();
-                self.count(values, |walk, it| Ok(!seen.insert(walk.canonical(it)?)))? == 0
+            ("minItems" | "maxItems", Value::Array(items)) => is_within(items.len()),
+            ("uniqueItems", Value::Array(items)) if rule.is_true() && items.len() > 1 => {
+                self.spend(value.steps())?;
+                HashSet::<&Value>::from_iter(items).len() == items.len()
             }
-            ("contains", Value::Array(values)) => {
-                let count = self.count(values, |walk, it| Ok(walk.passes(rule, it)?))? as f64;
-                count >= schema["minContains"].as_f64().unwrap_or(1.0)
-                    && schema["maxContains"].as_f64().is_none_or(|most| count <= most)
+            ("contains", Value::Array(items)) => {
+                let count = self.count(items, usize::MAX, |walk, it| walk.passes(rule, it))?;
+                (count > 0 || schema.get("minContains").is_some())
+                    && ["minContains", "maxContains"]
+                        .iter()
+                        .all(|it| keeps_bound(it, &schema[it], &count.into()))
             }
             ("minProperties" | "maxProperties", Value::Object(fields)) => is_within(fields.len()),
-            ("required", Value::Object(fields)) => self.has_all(fields, list)?,
+            ("required", Value::Object(_)) => self.has_all(value, rule)?,
             ("dependentRequired" | "dependentSchemas" | "dependencies", Value::Object(fields)) => {
-                let is_broken = |walk: &mut Self, (name, rule): (&String, &'a Value)| match rule {
-                    _ if !fields.contains_key(name) => Ok(false),
-                    Value::Array(names) => Ok(!walk.has_all(fields, names)?),
-                    _ => Ok(!walk.passes(rule, value)?),
+                let is_broken = |walk: &mut Self, (name, rule): (&String, &'a Value)| {
+                    let is_due = fields.contains_key(name);
+                    Ok(is_due && !(walk.has_all(value, rule)? && walk.passes(rule, value)?))
                 };
-                self.count(rule.as_object().into_iter().flatten(), is_broken)? == 0
+                self.count(rule.fields(), 1, is_broken)? == 0
             }
             _ => true,
         })
     }
 
-    fn validate_items(&mut self, schema: &'a Value, array: &Value) -> Result<(), Failure> {
-        let (unevaluated, mut parts) = (schema.get("unevaluatedItems"), Vec::new());
-        if unevaluated.is_some() {
-            self.find_parts_that_hold(schema, array, &mut parts)?;
-        }
-        for (index, value) in array.as_array().into_iter().flatten().enumerate() {
+    fn validate_items(&mut self, schema: &'a Value, array: &Value) -> Result<Verdict<'a>, Stop> {
+        let unevaluated = self.rule(schema, "unevaluatedItems");
+        let parts = unevaluated.map_or(Ok(Vec::new()), |_| self.parts_that_hold(schema, array))?;
+        for (index, value) in array.items().iter().enumerate() {
             let mut rule = rule_for_item(schema, index);
-            if rule.is_none() && unevaluated.is_some() {
-                let contains = |walk: &mut Self, part: &'a Value| {
-                    part.get("contains").map_or(Ok(false), |it| walk.passes(it, value))
-                };
-                let evaluates = |walk: &mut Self, part: &'a Value| {
-                    let has_a_rule = rule_for_item(part, index).or(part.get("unevaluatedItems"));
-                    Ok(has_a_rule.is_some() || contains(walk, part)?)
-                };
-                if !contains(self, schema)? && self.count(parts.iter().copied(), evaluates)? == 0 {
-                    rule = unevaluated;
+            let evaluates = |walk: &mut Self, &part: &&'a Value| {
+                let own = part.get("unevaluatedItems").filter(|_| !ptr::eq(part, schema));
+                match (rule_for_item(part, index).or(own), part.get("contains")) {
+                    (None, Some(it)) => Ok(walk.remembered(it, value)?.is_none()),
+                    (rule, _) => Ok(rule.is_some()),
                 }
+            };
+            if rule.is_none() && self.count(&parts, 1, evaluates)? == 0 {
+                rule = unevaluated;
             }
-            let verdict = self.validate(rule.unwrap_or(&Value::Null), value);
-            verdict.map_err(|it| it.within(|| format!("[{index}]")))?;
+            if let Some(breach) = self.validate(rule.unwrap_or(&Value::Null), value)? {
+                return Ok(Some(breach));
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
-    fn validate_fields(&mut self, schema: &'a Value, object: &Value) -> Result<(), Failure> {
-        let (unevaluated, mut parts) = (schema.get("unevaluatedProperties"), Vec::new());
-        if unevaluated.is_some() {
-            self.find_parts_that_hold(schema, object, &mut parts)?;
-        }
-        for (name, value) in object.as_object().into_iter().flatten() {
+    fn validate_fields(&mut self, schema: &'a Value, object: &Value) -> Result<Verdict<'a>, Stop> {
+        let unevaluated = self.rule(schema, "unevaluatedProperties");
+        let parts = unevaluated.map_or(Ok(Vec::new()), |_| self.parts_that_hold(schema, object))?;
+        // A union's tag is no container, and rules most branches out before any goes deeper.
+        let is_container = |it: &(_, &Value)| it.1.is_container();
+        self.spend(object.fields().size_hint().0 / 8)?;
+        let scalars = object.fields().filter(|it| !is_container(it));
+        for (name, value) in scalars.chain(object.fields().filter(is_container)) {
             self.spend(1 + name.len() / 64)?;
-            if let Some(rule) = schema.get("propertyNames") {
-                self.validate(rule, &name.as_str().into())?;
+            if let Some(rule) = schema.get("propertyNames")
+                && !self.allows(rule, &Value::String(name.clone()))?
+            {
+                return Ok(Some(Breach { keyword: "propertyNames", part: value }));
             }
             let mut rules = self.rules_for(schema, name)?;
-            let has_a_rule = |walk: &mut Self, part: &'a Value| {
-                Ok(part.get("unevaluatedProperties").is_some()
-                    || !walk.rules_for(part, name)?.is_empty())
+            let evaluates = |walk: &mut Self, &part: &&'a Value| {
+                Ok(!ptr::eq(part, schema)
+                    && (part.get("unevaluatedProperties").is_some()
+                        || !walk.rules_for(part, name)?.is_empty()))
             };
-            if rules.is_empty() && self.count(parts.iter().copied(), has_a_rule)? == 0 {
+            if rules.is_empty() && self.count(&parts, 1, evaluates)? == 0 {
                 rules.extend(unevaluated);
             }
-            let verdict = rules.into_iter().try_for_each(|it| self.validate(it, value));
-            verdict.map_err(|it| it.within(|| format!(".{name:.64}")))?;
+            if let Some(breach) = self.first_breach(rules.into_iter().map(|it| (it, value)))? {
+                return Ok(Some(breach));
+            }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The schemas that an object's own keywords give to its field of that name.
@@ -237,129 +230,96 @@ impl<'a> Walk<'a> {
         &mut self,
         schema: &'a Value,
         name: &str,
-    ) -> Result<Vec<&'a Value>, TooCostly> {
+    ) -> Result<Vec<&'a Value>, Stop> {
         let mut rules = Vec::from_iter(schema["properties"].get(name));
-        for (pattern, rule) in schema["patternProperties"].as_object().into_iter().flatten() {
-            rules.extend((self.search(pattern, name)? != Some(false)).then_some(rule));
+        for (pattern, rule) in schema["patternProperties"].fields() {
+            rules.extend(self.checker.search(pattern, name)?.then_some(rule));
         }
         rules.extend(schema.get("additionalProperties").filter(|_| rules.is_empty()));
         Ok(rules)
     }
 
-    /// Adds the schemas within this one, at any depth, that apply to the same value and allow it.
-    fn find_parts_that_hold(
+    /// A schema, and those within it at any depth that apply to the same value and allow it.
+    fn parts_that_hold(
         &mut self,
         schema: &'a Value,
         value: &Value,
-        found: &mut Vec<&'a Value>,
-    ) -> Result<(), TooCostly> {
-        let branch = if self.passes(&schema["if"], value)? { "then" } else { "else" };
-        let single = [self.resolve(&schema["$ref"])?, schema.get("if"), schema.get(branch)];
-        let listed = ["allOf", "anyOf", "oneOf"].into_iter().flat_map(|it| items(schema, it));
-        let dependent = schema["dependentSchemas"].as_object().into_iter().flatten();
-        let dependent = dependent.filter_map(|(name, it)| value.get(name).and(Some(it)));
-        for part in single.into_iter().flatten().chain(listed).chain(dependent) {
-            if self.passes(part, value)? {
-                found.push(part);
-                self.descend(|walk| walk.find_parts_that_hold(part, value, found))?;
+    ) -> Result<Vec<&'a Value>, Stop> {
+        let (mut found, mut seen, mut index) = (vec![schema], HashSet::new(), 0);
+        while let Some(&schema) = found.get(index) {
+            let mut parts = Vec::from_iter(schema.get("if"));
+            if let Some(condition) = schema.get("if") {
+                let is_met = self.remembered(condition, value)?.is_none();
+                parts.extend(schema.get(if is_met { "then" } else { "else" }));
             }
+            for keyword in ["$ref", "$dynamicRef"] {
+                parts.extend(self.resolve(&schema[keyword])?);
+            }
+            parts.extend(schema["allOf"].items());
+            for keyword in ["anyOf", "oneOf"] {
+                parts.extend(self.candidates(keyword, schema[keyword].items(), value)?);
+            }
+            for (name, part) in schema["dependentSchemas"].fields() {
+                self.spend(1)?;
+                parts.extend(value.get(name).and(Some(part)));
+            }
+            for part in parts {
+                if self.remembered(part, value)?.is_none() && seen.insert(ptr::from_ref(part)) {
+                    found.push(part);
+                }
+            }
+            index += 1;
         }
-        Ok(())
+        Ok(found)
     }
 
-    /// A copy in which `1.0` is `1`, so that equal values have equal hashes.
-    fn canonical(&mut self, value: &Value) -> Result<Value, TooCostly> {
-        self.spend(2 + value.as_str().map_or(0, |it| it.len() / 64))?;
-        match value {
-            Value::Number(it) if it.is_f64() && float(it) == float(it) as i64 as f64 => {
-                Ok((float(it) as i64).into())
-            }
-            Value::Array(list) => list.iter().map(|it| self.canonical(it)).collect(),
-            Value::Object(fields) => {
-                self.spend(fields.keys().map(String::len).sum::<usize>() / 64)?;
-                fields.iter().map(|(name, it)| Ok((name.as_str(), self.canonical(it)?))).collect()
-            }
-            _ => Ok(value.clone()),
-        }
-    }
-
-    fn has_all(&mut self, fields: &Map<String, Value>, names: &[Value]) -> Result<bool, Failure> {
+    fn has_all(&mut self, object: &Value, names: &Value) -> Result<bool, Stop> {
         let is_missing = |walk: &mut Self, name: &Value| {
             walk.spend(name.as_str().map_or(0, |it| it.len() / 64))?;
-            Ok(name.as_str().is_some_and(|it| !fields.contains_key(it)))
+            Ok(name.as_str().is_some_and(|it| object.get(it).is_none()))
         };
-        Ok(self.count(names, is_missing)? == 0)
+        Ok(self.count(names.items(), 1, is_missing)? == 0)
     }
 
+    /// It counts no further than `enough`.
     fn count<T>(
         &mut self,
         items: impl IntoIterator<Item = T>,
-        mut counts: impl FnMut(&mut Self, T) -> Result<bool, Failure>,
-    ) -> Result<usize, Failure> {
-        items.into_iter().try_fold(0, |count, item| {
+        enough: usize,
+        mut counts: impl FnMut(&mut Self, T) -> Result<bool, Stop>,
+    ) -> Result<usize, Stop> {
+        let mut count = 0;
+        for item in items {
             self.spend(1)?;
-            Ok(count + usize::from(counts(self, item)?))
-        })
-    }
-
-    /// Unlike `==`, it takes `1` and `1.0` for the same.
-    fn are_equal(&mut self, one: &Value, other: &Value) -> Result<bool, TooCostly> {
-        self.spend(1 + one.as_str().map_or(0, |it| it.len() / 256))?;
-        let pairs: Box<dyn Iterator<Item = _>> = match (one, other) {
-            (Value::Number(one), Value::Number(other)) => return Ok(order(one, other).is_eq()),
-            (Value::Array(one), Value::Array(other)) if one.len() == other.len() => {
-                Box::new(one.iter().zip(other.iter().map(Some)))
-            }
-            (Value::Object(one), Value::Object(other)) if one.len() == other.len() => {
-                Box::new(one.iter().map(|(name, it)| (it, other.get(name))))
-            }
-            _ => return Ok(one == other),
-        };
-        for (one, other) in pairs {
-            if !other.map_or(Ok(false), |other| self.are_equal(one, other))? {
-                return Ok(false);
+            count += usize::from(counts(self, item)?);
+            if count == enough {
+                break;
             }
         }
-        Ok(true)
+        Ok(count)
+    }
+
+    fn are_equal(&mut self, listed: &Value, value: &Value) -> Result<bool, Stop> {
+        self.spend(listed.steps()).map(|()| listed == value)
+    }
+
+    pub(super) fn divides(factor: &Number, number: &Number) -> Result<bool, Stop> {
+        number.is_multiple_of(factor).ok_or(Stop::Unreadable("a `multipleOf` of so many digits"))
     }
 }
 
 /// The schema that an array's own keywords give to its item at that index.
 fn rule_for_item(schema: &Value, index: usize) -> Option<&Value> {
-    let [first, rest] = if schema["items"].is_array() {
-        ["items", "additionalItems"]
-    } else {
-        ["prefixItems", "items"]
+    let [first, rest] = match schema["items"] {
+        Value::Array(_) => ["items", "additionalItems"],
+        _ => ["prefixItems", "items"],
     };
-    items(schema, first).get(index).or(schema.get(rest))
+    schema[first].items().get(index).or(schema.get(rest))
 }
 
-fn holds_for_number(keyword: &str, limit: &Number, number: &Number) -> bool {
-    match keyword {
-        "minimum" => order(number, limit).is_ge(),
-        "maximum" => order(number, limit).is_le(),
-        "exclusiveMinimum" => order(number, limit).is_gt(),
-        "exclusiveMaximum" => order(number, limit).is_lt(),
-        "multipleOf" => match (number.as_i128(), limit.as_i128()) {
-            (Some(number), Some(limit)) => number.checked_rem(limit) == Some(0),
-            _ => {
-                // Neither 19.99 nor 0.01 is exact in binary.
-                let times = float(number) / float(limit);
-                (times - times.round()).abs() <= 2.0 * f64::EPSILON * times.abs()
-            }
-        },
-        _ => true,
-    }
-}
-
-/// Exact for integers of up to 64 bits.
-fn order(one: &Number, other: &Number) -> Ordering {
-    match (one.as_i128(), other.as_i128()) {
-        (Some(one), Some(other)) => one.cmp(&other),
-        _ => float(one).partial_cmp(&float(other)).expect("JSON has no NaN"),
-    }
-}
-
-fn float(number: &Number) -> f64 {
-    number.as_f64().expect("a number that was read fits")
+/// `keyword` begins with `min` or with `max`.
+fn keeps_bound(keyword: &str, limit: &Value, number: &Number) -> bool {
+    limit
+        .as_number()
+        .is_none_or(|it| if keyword.starts_with("min") { number >= it } else { number <= it })
 }

@@ -34,7 +34,6 @@ fn a_strict_call_ends_only_if_it_keeps_to_its_schema() {
         [{"anyOf": [{"const": 1}, {"const": 2}]}, 2, 3], [{"oneOf": [{"minimum": 1}, {"maximum": 2}]}, 3, 1],
         [{"allOf": [{"minimum": 1}, {"maximum": 2}]}, 1, 3], [{"not": {"const": 1}}, 2, 1],
         [{"if": {"const": 1}, "else": {"const": 2}}, 1, 3], [{"$ref": "#/$defs/one"}, 1, 2],
-        [{"properties": {"a": {"$ref": "file:///a.json"}}}, {}, {"a": 1}],
     ]);
     assert_tells_apart(cases);
     let why = objection(&json!({"items": {"type": "string"}}), &json!(["a", 1]), json!({}));
@@ -113,13 +112,15 @@ fn content_succeeds_only_if_it_is_known_to_keep_to_the_rules_that_no_grammar_hol
 }
 
 #[test]
-fn a_schema_that_would_take_for_ever_is_an_error() {
+fn a_schema_that_would_take_for_ever_is_checked_at_once_or_is_an_error() {
     let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
     let fork =
         |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
-    let forks = Value::from_iter((0..60).map(fork).chain([("60".into(), json!({}))]));
+    let forks = Value::from_iter((0..60).map(fork).chain([("60".into(), json!({"const": 1}))]));
+    assert_eq!(objection(&link(0), &json!(1), forks.clone()), "");
+    assert!(objection(&link(0), &json!(2), forks.clone()).contains("breaks `const`"));
+    assert!(objection(&link(0), &json!(1), json!({"0": link(0)})).contains("too costly"));
     for definitions in [forks, json!({"0": link(0)})] {
-        assert!(objection(&link(0), &json!(1), definitions.clone()).contains("too costly"));
         let parameters = json!({"properties": {"x": link(0)}, "$defs": definitions});
         let tools = Some(tools(QWEN, parameters, false));
         assert_eq!(read(Setup { tools, ..Setup::default() }, &qwen("1")), "[w {?");
@@ -129,14 +130,98 @@ fn a_schema_that_would_take_for_ever_is_an_error() {
 /// A replay needs no model, so its check would hold up every other client of that thread.
 #[test]
 fn a_short_call_cannot_buy_a_long_check() {
-    let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
-    let fork =
-        |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
-    let forks = Value::from_iter((0..14).map(fork).chain([("14".into(), json!({}))]));
-    assert!(objection(&link(0), &json!(1), forks).contains("too costly"));
+    let bounds = Vec::from_iter((0..500).map(|it| json!({"minimum": -it})));
+    let schema = json!({"items": {"allOf": bounds}});
+    assert!(objection(&schema, &json!(vec![1; 500]), json!({})).contains("too costly"));
+    let schema = json!({"pattern": "(aa?){2000}b"});
+    assert!(objection(&schema, &json!("a".repeat(4000)), json!({})).contains("too costly"));
 
     let names = Vec::from_iter((0..250).map(|index| format!("country {index}")));
     assert_eq!(objection(&json!({"items": {"enum": names}}), &json!(names), json!({})), "");
+}
+
+#[test]
+fn a_large_pattern_is_checked_wherever_it_stands() {
+    let name = json!({"pattern": r"^[\p{L} ]{1,100}$"});
+    let words = Vec::from_iter((0..1000).map(|it| format!("{it:x}word")));
+    let word = format!("({})", words.join("|"));
+    assert_tells_apart(json!([
+        [name, "Zoë Ωmega", "x; DROP TABLE 1"], [{"not": name}, "1", "é"],
+        [{"oneOf": [name, {"pattern": "^1$"}]}, "1", "2"],
+        [{"patternProperties": {r"^\p{L}{1,20}$": false}}, {"1": 1}, {"é": 1}],
+        [{"pattern": "^[^<>]{1,5000}$"}, "é".repeat(5000), "é".repeat(5001)],
+        [{"pattern": "^.{0,2000000000}$"}, "a".repeat(9000), "\n"],
+        [{"pattern": ".{3000,}"}, "a".repeat(9000), "a".repeat(2999)],
+        [{"pattern": "^([a-z]{1,100} ?){1,100}$"}, "abcdefg ".repeat(100), "abcdefg ".repeat(101)],
+        [{"pattern": "^((a{1,20}){1,20}){1,20}$"}, "a".repeat(8000), "a".repeat(8001)],
+        [{"pattern": "^((((((((a+b?)+c?)+d?)+e?)+f?)+g?)+h?)+i?)+$"}, "a".repeat(900), "a".repeat(900) + "!"],
+        [{"pattern": format!("^{word}( {word})*$")}, words.join(" "), words.join(" ") + "s"],
+        [{"pattern": r"\bb\B|a$b"}, "a bc", "abc b"],
+    ]));
+}
+
+#[test]
+fn everyday_schemas_are_not_too_costly_for_long_answers() {
+    let codes = Vec::from_iter((0..5000).map(|it| format!("C{it}")));
+    let titled = Vec::from_iter(codes.iter().map(|it| json!({"const": it, "title": it})));
+    let field = |it| (format!("f{it}"), json!({"pattern": format!(r"^[\p{{L}} '-]{{1,{it}}}$")}));
+    let names = Value::from_iter((40..140).map(|it| (format!("f{it}"), "Some words")));
+    for (schema, value) in [
+        (json!({"items": {"enum": codes}}), json!(codes)),
+        (json!({"items": {"oneOf": titled}}), json!(codes)),
+        (json!({"properties": Value::from_iter((40..140).map(field))}), names),
+    ] {
+        assert_eq!(objection(&schema, &value, json!({})), "");
+    }
+}
+
+/// The verdict on content that is given as text.
+fn keeps(schema: &str, content: &str) -> bool {
+    let constraint = Some(Constraint::Schema(schema.into()));
+    parse(Setup { constraint, ..Setup::default() }, content, End::Stop).1.is_ok()
+}
+
+#[test]
+fn a_deep_tree_is_checked_however_its_kinds_differ() {
+    let link = |kind| json!({"$ref": format!("#/$defs/{kind}")});
+    let node = json!({"anyOf": Vec::from_iter((0..8).map(link))});
+    let (opening, closing) = (r#"{"children": ["#.repeat(450), r#"], "type": [7]}"#.repeat(450));
+    for tag in [|it| json!({"const": [it]}), |it| json!({"items": {"minimum": it, "maximum": it}})]
+    {
+        let kind = |it| json!({"properties": {"children": {"items": node}, "type": tag(it)}});
+        let kinds = Value::from_iter((0..8).map(|it| (it.to_string(), kind(it))));
+        let schema = json!({"$defs": kinds, "allOf": [node]}).to_string();
+        assert!(keeps(&schema, &format!(r#"{opening}{{"type": [0]}}{closing}"#)));
+        assert!(!keeps(&schema, &format!(r#"{opening}{{"type": [8]}}{closing}"#)));
+    }
+    let deepest = "[".repeat(50_000) + &"]".repeat(50_000);
+    assert!(keeps(r#"{"type": "array"}"#, &deepest) && !keeps(r#"{"type": "object"}"#, &deepest));
+    assert!(!keeps(r##"{"items": {"$ref": "#"}, "minItems": 1}"##, &deepest));
+}
+
+#[test]
+fn a_number_is_checked_at_any_size() {
+    for (schema, right, wrong) in [
+        (r#"{"exclusiveMaximum": 1}"#, "0.9999999999999999", "0.99999999999999999"),
+        (r#"{"type": "integer", "minimum": 1e308}"#, "1e999", "-1e999"),
+        (r#"{"const": 0.10000000000000001}"#, "1e-1", "0.11"),
+        (r#"{"maximum": 100000000000000000000}"#, "1e20", "100000000000000000001"),
+        (r#"{"multipleOf": 1001}"#, "1001000000000000000000000", "1001000000000000000000001"),
+        (r#"{"multipleOf": 0.5}"#, "1e308", "1e-7"),
+        (r#"{"uniqueItems": true}"#, "[1e22, 10000000000000000000001]", "[0, -0.0]"),
+    ] {
+        assert!(keeps(schema, right) && !keeps(schema, wrong), "{schema}");
+    }
+}
+
+#[test]
+fn a_keyword_means_nothing_in_a_draft_that_lacks_it() {
+    let schema = |draft| {
+        format!(
+            r#"{{"$schema": "http://json-schema.org/{draft}/schema#", "if": true, "then": false}}"#
+        )
+    };
+    assert!(keeps(&schema("draft-04"), "1") && !keeps(&schema("draft-07"), "1"));
 }
 
 #[test]
@@ -191,8 +276,8 @@ fn content_that_breaks_its_constraint_is_an_error_unless_its_limit_cut_it_off() 
         let setup = || Setup { constraint: Some(constraint.clone()), ..Setup::default() };
         assert_eq!(read(setup(), right), right);
         assert_eq!(read(setup(), wrong), format!("{wrong}!"));
-        let is_json = matches!(constraint, Constraint::Schema(_));
-        assert_eq!(parse(setup(), wrong, End::StopString("x")).1.is_err(), is_json);
+        assert!(parse(setup(), right, End::StopString("x")).1.is_ok());
+        assert!(parse(setup(), wrong, End::StopString("x")).1.is_err());
         assert!(parse(setup(), wrong, End::Length).1.is_ok());
     }
 }
@@ -242,12 +327,25 @@ fn thousands_of_values_with_a_format_are_not_too_costly_to_check() {
 }
 
 #[test]
-fn a_pattern_that_cannot_be_read_is_an_error_where_no_grammar_held_its_call() {
-    let schema = json!({"properties": {"x": {"pattern": "(?=a)a"}}});
-    let setup = Setup { tools: Some(tools(QWEN, schema, true)), ..Setup::default() };
-    assert!(read(setup.clone(), &qwen("a")).ends_with(']'));
-    assert!(read(Setup { is_free: true, ..setup.clone() }, &qwen("b")).ends_with('!'));
-    assert!(read(setup, qwen("b").trim_start_matches("<tool_call>\n")).ends_with('!'));
+fn a_rule_that_cannot_be_read_is_refused_and_never_passes() {
+    for (rule, value) in [
+        (json!({"pattern": "(?=a)a"}), json!("a")),
+        (json!({"not": {"patternProperties": {r"(a)\1": false}}}), json!({"aa": 1})),
+        (json!({"items": {"$ref": "file:///a.json"}}), json!([1])),
+        (json!({"if": true, "then": {"$dynamicRef": "#a"}}), json!(1)),
+        (json!({"not": {"$ref": "#/properties/x"}}), json!(1)),
+        (json!({"pattern": r"\p{L}?".repeat(2000)}), json!("a")),
+    ] {
+        assert_ne!(objection(&rule, &value, json!({})), "", "{rule}");
+        let schema = json!({"properties": {"x": rule}});
+        assert!(Constraint::Schema(schema.to_string().into()).survey().is_err(), "{rule}");
+        assert!(tools(QWEN, schema.clone(), true).survey().is_err());
+        assert!(tools(QWEN, schema, false).survey().is_ok());
+    }
+    let unread = json!({"pattern": "(?=a)"});
+    let schema =
+        json!({"$defs": {"unused": unread}, "then": unread, "type": "null", "items": unread});
+    assert!(tools(QWEN, schema, true).survey().is_ok());
 }
 
 #[test]
@@ -280,13 +378,12 @@ fn content_is_checked_for_its_formats() {
 }
 
 #[test]
-fn text_that_only_the_engine_can_check_is_served_however_it_ends() {
-    let regex = |it: &str| Constraint::Regex(it.into());
-    for constraint in [Constraint::Grammar, regex(r"[^.]{1,5000}\."), regex("(?=y)yes.*")] {
+fn text_that_stop_cuts_is_served_only_if_it_is_known_to_keep_to_its_constraint() {
+    for constraint in [Constraint::Grammar, Constraint::Regex(r"[^.]{1,5000}\.".into())] {
         let setup = Setup { constraint: Some(constraint), ..Setup::default() };
         assert!(parse(setup.clone(), "yes please.", End::Stop).1.is_ok());
         assert!(parse(setup.clone(), "yes", End::Length).1.is_ok());
-        assert!(parse(setup, "yes", End::StopString(" pl")).1.is_ok());
+        assert!(parse(setup, "yes", End::StopString(" pl")).1.is_err());
     }
 }
 

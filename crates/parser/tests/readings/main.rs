@@ -745,6 +745,16 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "too costly")]
+    fn hundreds_of_values_are_checked_against_hundreds_of_rules_each() {
+        let bounds = Vec::from_iter((0..500).map(|it| json!({"minimum": -it})));
+        let schema = json!({"items": {"allOf": bounds}}).to_string();
+        let setup =
+            Setup { constraint: Some(Constraint::Schema(schema.into())), ..Setup::default() };
+        parse(setup, &json!(vec![1; 500]).to_string(), End::Stop).1.unwrap();
+    }
+
+    #[test]
     #[should_panic(expected = "it is broken")]
     fn a_rare_literal_is_read_as_python_reads_it() {
         let read = |it| value("pythonic", &json!({}), &format!("[w(x={it})]"));
