@@ -509,3 +509,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
 - [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md), which is open
 - [A request that was paused for memory delivered uncommitted tokens](paused-request-delivers-uncommitted-tokens.md)
+- [vLLM worker: every failure in an engine was called a broken transfer](engine-failures-were-called-broken-transfers.md)

@@ -13,6 +13,7 @@ support     what the connector refuses to start with
 refusals    how such a reason gets to be vLLM's last line
 versions    the versions of vLLM that it works with
 params      what counts of a client's `kv_transfer_params`
+failures    what failed, when a request ends with an error
 hooks       the functions of vLLM's that it wraps
 tier        prefixes that vLLM has evicted, and a pool still has
 rank        what one worker asks of its sidecar

@@ -47,8 +47,8 @@ class Adapters:
         # Requests are prepared on other threads than the engine's.
         self._lock = Lock()
 
-    def by_digest(self, digest: int) -> LoRARequest:
-        return self._versions[digest][0]
+    def by_digest(self, digest: int) -> LoRARequest | None:
+        return self._versions[digest][0] if digest in self._versions else None
 
     def announce(self, served: list[tuple[str, str]]) -> dict[str, str]:
         """The names of those that it can serve, by their digests. Each is given with its path."""

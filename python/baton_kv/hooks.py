@@ -172,10 +172,13 @@ def has_connector(config: Any) -> bool:
 
 
 def fail(core: Any, id: str | None) -> None:
-    """Ends that request, or all of them, with an error."""
+    """Ends that request, or all of them, with an error that is the engine's."""
     from vllm.v1.request import RequestStatus
 
+    from .failures import ENGINE, explain
+
     for request in core.scheduler.finish_requests(id, RequestStatus.FINISHED_ERROR):
+        explain(request, ENGINE)
         core._send_error_outputs_to_client([request.request_id], request.client_index)
 
 

@@ -14,12 +14,12 @@ import numpy
 from vllm.entrypoints.scale_out.token_in_token_out.protocol import GenerateRequest
 from vllm.exceptions import VLLMClientError
 from vllm.inputs import tokens_input
-from vllm.sampling_params import SamplingParams
 from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.request import Request
 
 from .adapters import Adapters
+from .failures import ENGINE, failure_of, rejection
 from .images import Images
 from .params import JOB_PREFIX
 from .renders import leave_grammars_to_trials
@@ -36,8 +36,8 @@ FINISHES = {None: None, FinishReason.STOP: "stop", FinishReason.LENGTH: "length"
 LOGPROB_MIN = -9999.0
 
 
-class Rejected(Exception):
-    """vLLM would have answered with status 400."""
+class Unprepared(Exception):
+    """Its argument is the event that ends the job."""
 
 
 class Inputs:
@@ -58,8 +58,9 @@ class Inputs:
     def prepare(self, body: dict[str, Any], tokens: list[int]) -> Request:
         digest, images, adapter = body.pop(ADAPTER, None), body.pop(IMAGES, None), None
         if digest is not None:
-            assert self._adapters, "its worker has announced an adapter"
-            adapter = self._adapters.by_digest(digest)
+            adapter = self._adapters.by_digest(digest) if self._adapters else None
+            if adapter is None:
+                raise Unprepared(ENGINE)
         try:
             # The processor checks the real tokens, and is quicker.
             given = GenerateRequest.model_validate(body | {"token_ids": [0]})
@@ -76,21 +77,28 @@ class Inputs:
             request = self._processor.process_inputs(
                 id, prompt, params, self._tasks, lora_request=adapter
             )
+            # So `Images` can tell them from the API server's.
+            for it in request.mm_features or ():
+                it.mm_hash = None
+            request.external_req_id, request.reasoning_ended = id, given.reasoning_ended
+            if given.reasoning_parser_kwargs:
+                request.reasoning_parser_kwargs = given.reasoning_parser_kwargs.model_dump()
+            # From 0.35 on, this checks the request too.
+            prepared: Request = self._core.preprocess_add_request(request)[0]
         except (ValueError, TypeError, OverflowError, VLLMClientError, Unfit) as error:
-            raise Rejected(error) from error
-        # So `Images` can tell them from the API server's.
-        for it in request.mm_features or ():
-            it.mm_hash = None
-        request.external_req_id, request.reasoning_ended = id, given.reasoning_ended
-        if given.reasoning_parser_kwargs:
-            request.reasoning_parser_kwargs = given.reasoning_parser_kwargs.model_dump()
-        prepared: Request = self._core.preprocess_add_request(request)[0]
+            raise Unprepared(rejection(error)) from error
         return prepared
 
 
-def events_of(output: EngineCoreOutput, params: SamplingParams, logprobs: Any) -> list[Event]:
+def events_of(request: Request, output: EngineCoreOutput, logprobs: Any) -> list[Event]:
+    # From 0.33 on, a paused vLLM turns requests away with an error that says so.
+    is_retryable = getattr(getattr(output, "error", None), "retryable", False)
+    if output.finish_reason == FinishReason.ERROR and not is_retryable:
+        return [failure_of(request)]
     if output.finish_reason not in FINISHES:
-        return ["Failed"]
+        return [ENGINE]
+    params = request.sampling_params
+    assert params
     events: list[Event] = []
     if (scores := output.new_prompt_logprobs_tensors) is not None:
         ids = scores.logprob_token_ids.numpy().copy()

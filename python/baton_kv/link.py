@@ -27,8 +27,9 @@ from vllm.v1.request import Request, RequestStatus
 from .adapters import Adapters
 from .cached import Cached
 from .chunks import Chunks
+from .failures import fault
 from .hooks import ADAPTERS, LISTEN, find
-from .jobs import IMAGES, Event, Inputs, Rejected, events_of
+from .jobs import IMAGES, Event, Inputs, Unprepared, events_of
 from .promises import Promises
 from .secret import proofs
 from .sidecar import log
@@ -170,11 +171,11 @@ class Links:
             case {"job": job, "start": body, "chunk": chunk}:
                 try:
                     self._call(self._add, link, job, self._inputs.prepare(body, tokens), chunk)
-                except Rejected as error:
-                    link.send({"Step": [(job, {"Rejected": str(error)[:1000]})]}, [])
-                except Exception:  # noqa: BLE001 - as in vLLM, it fails only its own request
+                except Unprepared as error:
+                    link.send({"Step": [(job, *error.args)]}, [])
+                except Exception as error:  # noqa: BLE001 - as in vLLM, it fails only its own request
                     log.exception("Baton could not prepare a request")
-                    link.send({"Step": [(job, "Failed")]}, [])
+                    link.send({"Step": [(job, fault(error))]}, [])
             case {"job": job, "advance": count}:
                 self._call_with_request(link, job, lambda it: self._chunks.allow(it, count))
             case {"lend": count}:
@@ -249,7 +250,7 @@ class Links:
                     link.words += job & 0xFFFFFFFF, job >> 32, token
                 continue
             rows = packed.slice_request(place) if packed else getattr(output, "new_logprobs", None)
-            link.events += ((job, it) for it in events_of(output, params, rows))
+            link.events += ((job, it) for it in events_of(link.requests[job], output, rows))
             if output.finish_reason is not None:
                 self._forget(output.request_id)
 

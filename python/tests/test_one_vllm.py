@@ -154,3 +154,13 @@ def test_a_step_has_only_as_much_of_a_prompt_as_is_lent(link: Link) -> None:
     link.next(stream)
     link.order(lend=10)
     assert "Staged" in link.next(prompt) and len(link.events[stream]) >= 9
+
+
+def test_the_link_says_whether_the_request_the_transfer_or_the_engine_failed(link: Link) -> None:
+    prompt = [*range(100, 200)]
+    handle = json.loads(link.next(link.prefill(prompt))["Staged"]["handle"])
+    assert link.next(link.start(prompt[::-1], handle, max_tokens=1)) == {"Failed": "Transfer"}
+    job = link.start(prompt, {"baton_layout": "another"}, max_tokens=1)
+    assert link.next(job) == {"Failed": "Engine"}
+    job = link.start(prompt, {"baton_logged": 1}, max_tokens=1, structured_outputs={"regex": "Z"})
+    assert "does not keep to its grammar" in link.next(job)["Rejected"]

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, Profile, pages_for};
-use baton_protocol::{self as protocol, BlockHash, Failure, Finish, Promise, TokenId, Urgency};
+use baton_protocol::{
+    self as protocol, BlockHash, Cause, Failure, Finish, Promise, TokenId, Urgency,
+};
 use baton_transfer as transfer;
 use baton_transport::Memory;
 use baton_vllm::engine::{self as sidecar, Answer, Id};
@@ -106,7 +108,7 @@ impl Engine {
         match order {
             Order::Start(job, request) => {
                 if self.start(now, job, request, sidecar).is_none() {
-                    self.events.push((job, Event::Failed));
+                    self.events.push((job, Event::Failed(Cause::Engine)));
                 }
             }
             Order::Advance(job, tokens) => self.prompts.allow(job, tokens),
@@ -115,7 +117,8 @@ impl Engine {
             Order::Stop(job) => self.stop(now, job, sidecar),
             Order::Resume(job) => {
                 let resumed = self.streams.resume(now, job, &mut sidecar.cache);
-                self.events.push((job, resumed.map_or(Event::Failed, |()| Event::Resumed)));
+                self.events
+                    .push((job, resumed.map_or(Event::Failed(Cause::Engine), |()| Event::Resumed)));
             }
             Order::HandOff(job, sequence) => {
                 let cut = sequence.and_then(|it| self.hand_off(now, job, it, sidecar));
@@ -153,7 +156,7 @@ impl Engine {
         let (pins, cache) = (sidecar.take(now, id), &mut sidecar.cache);
         let event = if let Answer::Failed { failure, .. } = answer {
             cache.pool.release(pins);
-            failure.map_or(Event::Failed, Event::Broken)
+            failure.map_or(Event::Failed(Cause::Transfer), Event::Broken)
         } else if sequence.load(cache, pins).is_err() || sequence.tokens() != tokens {
             Event::Broken(Failure::BadMemory)
         } else if limit.tokens_left == 0 {

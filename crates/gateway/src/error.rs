@@ -119,6 +119,10 @@ impl Error {
         if class.is_batch() { Self::BATCH_BUSY } else { Self::BUSY }
     }
 
+    pub(crate) fn failed_in_engine(why: &str) -> Self {
+        Code::Unavailable.saying(format!("The engine cannot go on with this request: {why}"))
+    }
+
     pub(crate) fn rendered_otherwise(first_at: LocalTime) -> Self {
         Self { retry: Some(Retry::RenderedAt(first_at)), ..Self::MODEL_GONE }
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Failure, Step};
+use baton_protocol::{AttemptId, Cause, Failure, Step};
 
 use crate::LinkId;
 
@@ -23,7 +23,7 @@ const WORK_WAITING_MAX: usize = 1 << 21;
 pub(crate) enum WorkerEvent {
     Step(Step),
     /// It queues too, or it would overtake the attempt's last tokens.
-    Failed(AttemptId, Failure),
+    Failed(AttemptId, Failure, Option<Cause>),
     /// Likewise: its pages are of no use without the tokens that came before it.
     HandedOff(AttemptId, Arc<str>),
 }

@@ -37,7 +37,7 @@ impl Outbox {
 
     pub fn fail(&mut self, Owner { caller, attempt }: Owner, failure: Failure) {
         self.counters.transfers_broken += u64::from(failure == Failure::TransferBroken);
-        self.reply(caller, Reply::Failed { attempt, failure });
+        self.reply(caller, Reply::Failed { attempt, failure, cause: None });
     }
 
     /// The attempt has advanced. Its gateway is told, unless it has just been.

@@ -41,6 +41,9 @@ pub struct Vllm {
     /// With one, its pages are pulled early, and its streams move unless `is_uncuttable`.
     pub has_tier: bool,
     pub is_uncuttable: bool,
+    /// It ends each stream with this event, in place of its next token.
+    pub ends_streams_with: Option<Event>,
+    pub streams_ended: usize,
     pub prompts_staged: usize,
     hand_offs: Vec<Job>,
     pass_ends_at: Duration,
@@ -248,6 +251,11 @@ impl Vllm {
                     worker.handle(now, job, Event::Staged { cached_tokens, handle: "{}".into() });
                     return false;
                 };
+                if let Some(event) = &self.ends_streams_with {
+                    self.streams_ended += 1;
+                    worker.handle(now, job, event.clone());
+                    return false;
+                }
                 if *left == MAY_BE_EMPTY && random.is_multiple_of(2) {
                     worker.handle(now, job, Event::Tokens(Vec::new(), Some(Finish::Stop)));
                     return false;

@@ -221,7 +221,7 @@ fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new()
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
-    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached, cause: None };
     gateway.handle_reply(Duration::ZERO, decode, adopted);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
     assert!(reservation(&mut gateway).is_some());
@@ -238,7 +238,7 @@ fn a_stream_that_a_duplicate_has_detached_goes_before_new_requests() {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
-    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached, cause: None };
     begin_stream(&mut gateway, decode, first);
     gateway.handle_reply(Duration::ZERO, decode, adopted);
     for now in (0..11_000).step_by(20).map(Duration::from_millis) {

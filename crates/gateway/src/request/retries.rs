@@ -62,7 +62,6 @@ struct Faults {
     has_failed_a_fetch: bool,
     /// It was in mid-answer, so its client is waiting for its pages to be computed again.
     has_lost_its_worker: bool,
-    has_failed_in_engine: bool,
 }
 
 impl Retries {
@@ -229,11 +228,6 @@ impl Retries {
     pub(super) fn take_retry_after_check(&mut self) -> bool {
         !mem::replace(&mut self.has_failed_a_check, true)
     }
-
-    /// The same, for a failure in an engine.
-    pub(super) fn take_retry_in_engine(&mut self) -> bool {
-        !mem::replace(&mut self.faults.has_failed_in_engine, true)
-    }
 }
 
 #[cfg(test)]
@@ -267,12 +261,11 @@ mod tests {
     }
 
     #[test]
-    fn a_token_restores_the_retry_in_an_engine_but_not_the_one_after_a_check() {
+    fn a_token_does_not_restore_the_retry_after_a_check() {
         let mut retries = Retries::default();
-        let take = |it: &mut Retries| (it.take_retry_in_engine(), it.take_retry_after_check());
-        assert_eq!(take(&mut retries), (true, true));
-        assert_eq!(take(&mut retries), (false, false));
+        assert!(retries.take_retry_after_check());
+        assert!(!retries.take_retry_after_check());
         retries.succeeded();
-        assert_eq!(take(&mut retries), (true, false));
+        assert!(!retries.take_retry_after_check());
     }
 }

@@ -86,7 +86,7 @@ pub fn detach<'a>(
     };
     if answer.is_attached() {
         let Owner { caller, attempt } = answer.owner;
-        reply(caller, Reply::Failed { attempt, failure: Failure::Detached });
+        reply(caller, Reply::Failed { attempt, failure: Failure::Detached, cause: None });
     }
     answer.owner = Owner { caller, attempt };
     answer.reader = Reader::Attached;

@@ -17,7 +17,7 @@ pub use self::orders::{
     Destination, Detach, FirstTokenLimit, Grant, Prefill, Priority, Promise, Reserve, Sequence,
     Standing, Urgency,
 };
-pub use self::replies::{Failure, ParkedLog, Refusal, Reply, Run, Step, Suspect};
+pub use self::replies::{Cause, Failure, ParkedLog, Refusal, Reply, Run, Step, Suspect};
 
 /// How long a worker keeps a stream that has lost its gateway. A later resume costs a prefill.
 pub const RESUME_WINDOW: Duration = Duration::from_secs(30);

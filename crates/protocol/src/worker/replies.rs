@@ -136,6 +136,7 @@ pub enum Reply {
         refusal: Refusal,
     },
     /// The request itself is at fault, so no other worker is tried. The client is told `why`.
+    /// The attempt has made no token.
     #[n(13)]
     Rejected {
         #[n(0)]
@@ -149,6 +150,9 @@ pub enum Reply {
         attempt: AttemptId,
         #[n(1)]
         failure: Failure,
+        /// Of a [`Failure::TransferBroken`], which is how 0.2.0 reads every failure in an engine.
+        #[n(2)]
+        cause: Option<Cause>,
     },
 
     /// To every gateway: the worker's engine has died or hung, with these requests in it.
@@ -294,6 +298,20 @@ pub enum Failure {
     /// A page that had passed its check has changed in this worker's own pool.
     #[n(4)]
     BadMemory,
+}
+
+/// What failed, when an engine has ended a request with an error.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+pub enum Cause {
+    /// The work for this request alone, for the reason given. Another engine would fail it too.
+    #[n(0)]
+    Request(#[n(0)] String),
+    /// Its pages did not arrive. Either end may be at fault.
+    #[n(1)]
+    Transfer,
+    /// The engine itself: its weights have changed, say, or it has stopped answering.
+    #[n(2)]
+    Engine,
 }
 
 /// The tokens that one stream has made, and the sequence that they follow.

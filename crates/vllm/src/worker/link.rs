@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
-    Account, Attachments, BlockHash, Failure, Finish, Logprob, Promise, RequestKey, Sampling,
-    Sequence, TokenId,
+    Account, Attachments, BlockHash, Cause, Failure, Finish, Logprob, Promise, RequestKey,
+    Sampling, Sequence, TokenId,
 };
 use serde::Deserialize;
 
@@ -189,8 +189,9 @@ pub enum Event {
     /// A stream has missed this step for want of a block. An engine that [pauses](super::Engine::can_pause) finds it one.
     Starved,
     Resumed,
+    /// The request is invalid, as vLLM's API would have said with status 400, or its grammar cannot be followed.
     Rejected(String),
-    Failed,
+    Failed(Cause),
     /// More of a stream's pages have come. An engine that is not [measured](super::Engine::is_measured) says so.
     Arriving,
     /// The pages of a stream for no tokens have come. An engine may make one token instead, which is dropped.

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use baton_protocol::{CallerId, Failure, Logprob, Logprobs, Owner, Reply, Run, Step, TokenId};
+use baton_protocol::{
+    CallerId, Cause, Failure, Logprob, Logprobs, Owner, Reply, Run, Step, TokenId,
+};
 
 use super::link::{Event, Job, Order, Request};
 
@@ -72,11 +74,13 @@ impl Outbox {
 
     /// For an event that ends an attempt with nothing to show.
     pub(super) fn give_up(&mut self, Owner { caller, attempt }: Owner, event: Event) {
-        let reply = match event {
-            Event::Rejected(why) => Reply::Rejected { attempt, why },
-            Event::Broken(failure) => Reply::Failed { attempt, failure },
-            _ => Reply::Failed { attempt, failure: Failure::TransferBroken },
+        let (failure, cause) = match event {
+            Event::Rejected(why) => return self.reply(caller, Reply::Rejected { attempt, why }),
+            Event::Broken(failure) => (failure, None),
+            Event::Failed(cause) => (Failure::TransferBroken, Some(cause)),
+            // The engine has reported what no such job can have.
+            _ => (Failure::TransferBroken, Some(Cause::Engine)),
         };
-        self.reply(caller, reply);
+        self.reply(caller, Reply::Failed { attempt, failure, cause });
     }
 }

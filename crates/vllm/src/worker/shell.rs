@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, ServedModel};
+use baton_protocol::{Call, CallerId, Cause, ItlObjective, ServedModel};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use serde::Deserialize;
@@ -317,7 +317,7 @@ impl WorkerShell {
             && let Order::Start(job, _) = order
         {
             tracing::warn!(%error, "a request is not one for vLLM");
-            self.worker.handle(now, *job, Event::Failed);
+            self.worker.handle(now, *job, Event::Failed(Cause::Request(error.to_string())));
         }
         self.has_orders.notify_one();
     }

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use baton_protocol::FirstTokenLimit;
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Detach, Failure, Finish, Grant, NodeId, Prefill, Priority,
-    RequestKey, Reserve, Run, Sampling, StreamId, Tenant, TokenId,
+    AttemptId, BlockHash, BodyDigest, Cause, Detach, Failure, Finish, Grant, NodeId, Prefill,
+    Priority, RequestKey, Reserve, Run, Sampling, StreamId, Tenant, TokenId,
 };
 
 use super::*;

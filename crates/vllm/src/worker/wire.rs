@@ -126,8 +126,8 @@ mod tests {
     async fn a_step_has_one_event_for_each_job_and_its_tokens() {
         let tokens = |ids: &[u32]| Event::Tokens(ids.iter().copied().map(TokenId).collect(), None);
         let wanted =
-            [(Job(3), Event::Failed), (Job(1), tokens(&[7, 8])), (Job(1 << 32 | 1), tokens(&[9]))];
-        let events = events_in(r#"{"Step": [[3, "Failed"]]}"#, &[1, 0, 7, 1, 0, 8, 1, 1, 9]).await;
+            [(Job(3), Event::Copied), (Job(1), tokens(&[7, 8])), (Job(1 << 32 | 1), tokens(&[9]))];
+        let events = events_in(r#"{"Step": [[3, "Copied"]]}"#, &[1, 0, 7, 1, 0, 8, 1, 1, 9]).await;
         assert_eq!(events.unwrap(), format!("{wanted:?}"));
         assert!(events_in(r#"{"Step": []}"#, &[1, 0]).await.is_err());
     }

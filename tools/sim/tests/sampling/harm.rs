@@ -1,6 +1,58 @@
 //! A request harms no more than a few engines, and an engine's trouble costs no other request.
 
+use baton_protocol::Cause;
+use baton_vllm::worker::Event;
+
 use super::*;
+
+impl Fleet {
+    fn end_streams_with(&mut self, event: Option<&Event>) {
+        for decode in ["d0", "d1"] {
+            self.vllm(decode).ends_streams_with = event.cloned();
+        }
+    }
+
+    fn streams_ended(&mut self) -> usize {
+        self.vllm("d0").streams_ended + self.vllm("d1").streams_ended
+    }
+}
+
+#[test]
+fn a_request_that_is_at_fault_gets_its_error_and_is_not_tried_again() {
+    let rejected = Event::Rejected("its grammar".into());
+    let failed = Event::Failed(Cause::Request("its grammar".into()));
+    for (event, tokens, code) in [
+        (&rejected, 0, Code::InvalidRequest),
+        (&rejected, 10, Code::Unavailable),
+        (&failed, 0, Code::Unavailable),
+        (&failed, 10, Code::Unavailable),
+    ] {
+        let mut fleet = Fleet::new(&LONE);
+        let client = fleet.ask("g0", &chat());
+        fleet.read(client, tokens);
+        fleet.end_streams_with(Some(event));
+        let client = fleet.read_all(client);
+        client.assert_failed_with("its grammar");
+        assert_eq!(client.ending.unwrap().unwrap_err().code, code, "{event:?} after {tokens}");
+        assert_eq!(fleet.streams_ended(), 1);
+        fleet.end_streams_with(None);
+        fleet.whole("g0", &chat_of("bystander", HARMLESS)).answer();
+    }
+}
+
+#[test]
+fn a_request_with_a_grammar_outlasts_failed_transfers_and_engines() {
+    for cause in [Cause::Transfer, Cause::Engine] {
+        let (mut fleet, mut chat) = (Fleet::new(&LONE), chat());
+        chat.sampling.has_grammar = true;
+        fleet.end_streams_with(Some(&Event::Failed(cause)));
+        let client = fleet.ask("g0", &chat);
+        fleet.run(SECOND / 2);
+        assert!(fleet.streams_ended() > 2);
+        fleet.end_streams_with(None);
+        fleet.read_all(client).answer();
+    }
+}
 
 #[test]
 fn neither_a_request_nor_its_retries_harm_every_engine() {

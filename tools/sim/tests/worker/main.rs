@@ -65,7 +65,7 @@ impl Request {
 
 fn failures(worker: &Solo) -> Vec<(u64, Failure)> {
     let failures = worker.replies.iter().filter_map(|reply| match reply {
-        Reply::Failed { attempt, failure } => Some((attempt.0, *failure)),
+        Reply::Failed { attempt, failure, .. } => Some((attempt.0, *failure)),
         _ => None,
     });
     failures.collect()

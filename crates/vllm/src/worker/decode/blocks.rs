@@ -115,7 +115,8 @@ impl Decode {
         for Owner { caller, attempt } in
             self.streams.iter().filter(|it| is_victim(it)).filter_map(Stream::owner)
         {
-            outbox.reply(caller, Reply::Failed { attempt, failure: Failure::Preempted });
+            outbox
+                .reply(caller, Reply::Failed { attempt, failure: Failure::Preempted, cause: None });
             self.counters.streams_preempted += 1;
         }
         // Until the engine has said how many that frees.

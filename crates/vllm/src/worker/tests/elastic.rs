@@ -132,7 +132,7 @@ impl Bench {
 
     fn has_preempted(&self, stream: u8) -> bool {
         let wanted = AttemptId(stream.into());
-        let is_it = |it: &Reply| matches!(it, Reply::Failed { attempt, failure: Failure::Preempted } if *attempt == wanted);
+        let is_it = |it: &Reply| matches!(it, Reply::Failed { attempt, failure: Failure::Preempted, .. } if *attempt == wanted);
         self.replies.iter().any(is_it)
     }
 }

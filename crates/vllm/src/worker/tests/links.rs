@@ -43,7 +43,7 @@ fn pages_count_from_their_prompts_admission_until_they_have_left_or_are_not_want
     assert_eq!(load(&worker).link_time, ms(480));
     behind_a_link(20, &[], &mut worker);
     assert_eq!(load(&worker).link_time, ms(400));
-    worker.handle(NOW, Job(2), Event::Failed);
+    worker.handle(NOW, Job(2), Event::Failed(Cause::Transfer));
     worker.call(NOW, GATEWAY, Call::Abort(AttemptId(3)));
     assert_eq!(load(&worker).link_time, ms(0));
 }

@@ -70,9 +70,9 @@ fn an_early_pull_neither_reports_progress_nor_is_taken_for_a_hang_until_it_is_st
 #[test]
 fn an_early_pull_that_fails_starts_again_once_it_is_staged_and_only_then_can_fail() {
     let mut worker = pulling(256);
-    assert_eq!(on(&mut worker, 1, Event::Failed), ["stop 1"]);
+    assert_eq!(on(&mut worker, 1, Event::Failed(Cause::Transfer)), ["stop 1"]);
     assert_eq!(after(&mut worker, staged(1, "first")), ["start 2 from first"]);
-    assert_eq!(on(&mut worker, 2, Event::Failed), ["Failed", "stop 2"]);
+    assert_eq!(on(&mut worker, 2, Event::Failed(Cause::Transfer)), ["Failed", "stop 2"]);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn an_early_pull_starts_again_under_another_handle_unless_it_has_a_token() {
     let mut worker = pulling(256);
     assert_eq!(on(&mut worker, 1, token(None)), ["Step"]);
     assert!(after(&mut worker, staged(1, "other")).is_empty());
-    assert_eq!(on(&mut worker, 1, Event::Failed), ["Failed", "stop 1"]);
+    assert_eq!(on(&mut worker, 1, Event::Failed(Cause::Transfer)), ["Failed", "stop 1"]);
 }
 
 #[test]

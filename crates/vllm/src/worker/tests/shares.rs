@@ -217,7 +217,7 @@ fn a_paused_stream_is_kept_though_the_crowd_has_left() {
     }
     assert!(is_admitted(&mut worker, stream(3, 1, 1, 1)));
     assert_eq!(paused_for(&mut worker, 3), [2]);
-    worker.handle(NOW, Job(1), Event::Failed);
+    worker.handle(NOW, Job(1), Event::Failed(Cause::Transfer));
     worker.handle(ms(60_000), Job(3), Event::Tokens(vec![TokenId(7)], None));
     assert!(is_said_alive(&mut worker, ms(60_000), 2));
 }
