@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId};
-use baton_ids::replica::{PeerMessage, Trust};
+use baton_ids::replica::{Directive, PeerMessage};
 use baton_protocol::{Call, Member, Reply, table};
 use baton_transport::verbs;
 
@@ -72,7 +72,7 @@ pub(crate) enum Input {
     // To a replica.
     FromOperator(table::Call),
     Found(table::TableId),
-    Trust(Trust),
+    Trust(Box<Directive>),
 
     // To a NIC.
     Inject(baton_transport::Fault),

@@ -25,7 +25,7 @@ use std::fmt;
 pub use self::directory::Directory;
 pub use self::refusal::Refusal;
 pub use self::state::Trust;
-pub(crate) use self::state::{Life, Lives, LogFrame, Place, Position, Stage, State};
+pub(crate) use self::state::{Life, Lives, LogFrame, Origin, Place, Position, Stage, State};
 pub(crate) use self::store::Store;
 pub(crate) use self::stored::Contents;
 pub use self::stored::Stored;

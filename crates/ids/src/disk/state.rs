@@ -131,6 +131,11 @@ pub(crate) struct Position {
 pub(crate) struct Life(u64);
 
 impl Life {
+    /// One that precedes all others with that count.
+    pub fn first_of(count: u32) -> Self {
+        Self(u64::from(count) << 32)
+    }
+
     pub fn next(self, random: u32) -> Self {
         Self(((self.0 >> 32) + 1) << 32 | u64::from(random))
     }
@@ -179,10 +184,11 @@ impl Stage {
     }
 }
 
-/// The last time that an operator let some replicas go on without the rest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+/// The last time that an operator let some replicas go on without the rest. It names the history that
+/// has followed. The default is the table's first history.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub struct Trust {
-    /// Zero if none ever has.
+    /// Its epoch and random bits. It is greater than that of any history that the operator saw.
     #[n(0)]
     pub(crate) number: u64,
     /// A bit for each of their ordinals.
@@ -191,10 +197,35 @@ pub struct Trust {
     /// How many times that was with only a minority of the disks, which may have lacked commits.
     #[n(2)]
     pub(crate) rollbacks: u32,
+    /// None in the first history, and wherever 0.2.0 has passed this on.
+    #[n(3)]
+    pub(crate) origin: Option<Origin>,
+}
+
+/// Where a history has branched off.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct Origin {
+    /// The [names](Trust::name) of its parent, that one's parent, and so on.
+    #[n(0)]
+    pub ancestors: [u64; 4],
+    /// Its own entries have later terms than this.
+    #[n(1)]
+    pub term: u64,
 }
 
 impl Trust {
+    /// No other history has it, and a later one has a greater one.
+    pub(crate) fn name(self) -> u64 {
+        self.number << u8::BITS | u64::from(self.among)
+    }
+
     pub(crate) fn includes(self, ordinal: usize) -> bool {
         self.among >> ordinal & 1 == 1
+    }
+}
+
+impl PartialEq for Trust {
+    fn eq(&self, other: &Self) -> bool {
+        (self.name(), self.rollbacks) == (other.name(), other.rollbacks)
     }
 }

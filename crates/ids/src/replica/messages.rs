@@ -29,7 +29,7 @@ pub struct PeerMessage {
 
 /// A table, and the last word of trust under which it has gone on. Logs of two histories may differ in
 /// what they have committed, so they are never mixed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 pub(super) struct History {
     #[n(0)]
     pub table: TableId,

@@ -31,6 +31,7 @@ mod sluggishness;
 mod snapshots;
 mod survey;
 mod timeouts;
+mod trust;
 
 use std::mem;
 use std::ops::Range;
@@ -53,6 +54,7 @@ pub use self::sabotage::Mistake;
 pub use self::settings::Settings;
 pub use self::survey::{Directive, Overview, Survey};
 use self::timeouts::TICK;
+pub use self::trust::{Forked, Word};
 pub use crate::disk::Trust;
 use crate::disk::{Contents, Kind, Lives, Position, Refusal, Stage, State, Store, Stored};
 use crate::disk::{Write, Written};
@@ -174,7 +176,6 @@ impl Replica {
                 return;
             }
             self.learn_lives(&lives);
-            history.into_iter().for_each(|it| self.learn_trust(it.trust, &body));
         }
         let is_for_me = !is_foreign && lives[me] == self.lives[me];
         let is_fellow = is_for_me && history == self.history();
@@ -217,6 +218,9 @@ impl Replica {
         }
         self.peers.hear(from, history, hello);
         self.service.set_rules(self.peers.common_rules(), self.peers.has_heard_all());
+        if let Some(history) = history {
+            self.give_way_to(history);
+        }
     }
 
     pub fn handle_written(&mut self, now: Duration, written: Written) {

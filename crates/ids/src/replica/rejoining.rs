@@ -13,7 +13,7 @@
 use rand::Rng;
 
 use super::Replica;
-use super::messages::{Body, History};
+use super::messages::History;
 use super::peers::{Peer, Peers};
 use crate::disk::{Lives, Place, Position, Stage, State, Trust};
 
@@ -83,15 +83,15 @@ impl Answers<'_> {
     }
 
     fn answer_of(&self, &Peer { ordinal, ref hello, .. }: &Peer) -> Option<Answer> {
-        let State { table, trust, lives, stage, term, last, .. } = hello.synced?;
+        let state @ State { table, trust, lives, stage, term, last, .. } = hello.synced?;
         if [self.place.ordinal, ordinal].iter().any(|&it| lives[it] != self.lives[it]) {
             return None;
         }
         let History { table: my_table, trust: my_trust } = self.history;
         let is_current = lives == *self.lives;
-        // One that an operator has given up counts as empty.
-        let is_given_up = trust < my_trust && !my_trust.includes(ordinal);
-        let has_table = table.is_some_and(|it| it != my_table || !is_given_up);
+        // One that an operator has given up counts as empty, unless its directive may be on its way.
+        let is_awaited = self.is_trusted && my_trust.includes(ordinal);
+        let has_table = table.is_some() && (is_awaited || !state.gives_way_to(self.history));
         let past = if has_table { Past { term, last } } else { Past::default() };
         let has_caught_up = has_table && stage == Stage::CaughtUp;
         let answer = Answer { ordinal, past, has_table, has_caught_up, is_current };
@@ -133,19 +133,6 @@ impl Replica {
         }
     }
 
-    /// A replica that an operator has given up drops its table, once the others have a leader without it.
-    pub(super) fn learn_trust(&mut self, trust: Trust, body: &Body) {
-        if trust <= self.trust || self.member.is_none() {
-            return;
-        }
-        if trust.includes(self.settings.ordinal) {
-            (self.trust, self.is_trusted) = (trust, false);
-            self.abandon_copy();
-        } else if matches!(body, Body::Hello(it) if it.report.is_some_and(|it| it.is_leader)) {
-            self.drop_table();
-        }
-    }
-
     pub(super) fn answers(&self, history: History) -> Answers<'_> {
         Answers {
             place: self.settings.place(),
@@ -160,7 +147,8 @@ impl Replica {
     /// The history that an empty replica may copy, since enough have answered for it.
     pub(super) fn history_to_copy(&self) -> Option<History> {
         let histories = self.peers.recent().filter_map(|it| it.history);
-        histories.filter(|it| it.trust >= self.trust).find(|&it| self.answers(it).past().is_some())
+        let mut latest = histories.filter(|it| it.trust.name() >= self.trust.name());
+        latest.find(|&it| self.answers(it).past().is_some())
     }
 
     /// Moves on to the next stage if it can. It heeds later answers too, since the only replica that had

@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 
 use super::Replica;
 use super::snapshots::{DISK_PER_TABLE, FOUNDING};
-use crate::disk::{Life, Stage, Trust};
+use crate::disk::{Life, Position, Stage, Trust};
 
 /// What a replica has, as far as founding and trust depend on it.
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
@@ -21,11 +21,14 @@ pub struct Survey {
     #[n(3)]
     pub is_used: bool,
     #[n(4)]
-    trust: Trust,
+    pub(super) trust: Trust,
     #[n(5)]
     pub has_leader: bool,
     #[n(6)]
-    replicas: usize,
+    pub(super) replicas: usize,
+    /// Where its log ends, or the copy that it is taking.
+    #[n(7)]
+    pub(super) last: Option<Position>,
 }
 
 /// An operator's word to one replica. It names the survey that it rests on, and is void if that has changed.
@@ -35,6 +38,14 @@ pub enum Directive {
     Found(#[n(0)] Survey, #[n(1)] TableId),
     #[n(1)]
     Trust(#[n(0)] Survey, #[n(1)] Trust),
+}
+
+impl Directive {
+    /// The ordinal that it is for.
+    pub fn ordinal(&self) -> usize {
+        let (Self::Found(survey, _) | Self::Trust(survey, _)) = self;
+        survey.ordinal
+    }
 }
 
 /// A replica's place in its table's Raft group, and its disk, for an operator.
@@ -50,58 +61,37 @@ pub struct Overview {
     pub free_bytes: Option<u64>,
 }
 
-impl Trust {
-    /// The word that lets those replicas go on without the rest.
-    pub fn among(surveys: &[Survey]) -> Self {
-        let last = surveys.iter().map(|it| it.trust).max().unwrap_or_default();
-        // One that was given up earlier may have committed what the others have since replaced.
-        let is_given_up =
-            |it: &Survey| it.table.is_some() && it.trust < last && !last.includes(it.ordinal);
-        let trusted = surveys.iter().filter(|it| !is_given_up(it));
-        let disks = trusted.clone().filter(|it| it.table.is_some()).count();
-        let may_lose_commits = surveys.iter().any(|it| disks <= it.replicas / 2);
-        Self {
-            number: last.number + 1,
-            among: trusted.map(|it| 1 << it.ordinal).sum(),
-            rollbacks: last.rollbacks + u32::from(may_lose_commits),
-        }
-    }
-
-    pub fn count(self) -> usize {
-        self.among.count_ones() as usize
-    }
-}
-
 impl Replica {
     pub fn survey(&self) -> Survey {
         let (ordinal, copy) = (self.settings.ordinal, self.taking.copy.as_ref());
         let last = self.member.as_ref().map(|it| it.consensus.last());
+        let last = last.or(copy.map(|it| it.position));
+        let history = self.history().or(copy.map(|it| it.history));
         Survey {
             ordinal,
             life: self.lives[ordinal],
-            table: self.table_id().or(copy.map(|it| it.history.table)),
-            is_used: last.or(copy.map(|it| it.position)) > Some(FOUNDING),
-            trust: self.trust,
+            table: history.map(|it| it.table),
+            is_used: last > Some(FOUNDING),
+            trust: history.map_or(self.trust, |it| it.trust),
             has_leader: self.member.as_ref().is_some_and(|it| it.consensus.leader().is_some()),
             replicas: self.settings.replicas,
+            last,
         }
     }
 
     pub fn obey(&mut self, directive: Directive) {
-        let Survey { life, table, .. } = self.survey();
-        let is_current = |it: Survey| (it.life, it.table) == (life, table);
+        let now = self.survey();
+        let is_current = |it: Survey| (it.life, it.table) == (now.life, now.table);
+        let has_that_log =
+            |it: Survey| it.trust == now.trust && it.last.is_none_or(|it| Some(it) == now.last);
         match directive {
             Directive::Found(survey, table) if is_current(survey) => self.found(table),
-            Directive::Trust(survey, trust) if is_current(survey) => self.trust(trust),
+            // It may have restarted since it entered that history.
+            Directive::Trust(_, trust) if trust == now.trust => self.enter(trust),
+            Directive::Trust(survey, trust) if is_current(survey) && has_that_log(survey) => {
+                self.enter(trust);
+            }
             Directive::Found(..) | Directive::Trust(..) => {}
-        }
-    }
-
-    /// Lets it rejoin once those whom that word names have answered. The rest will start empty.
-    pub fn trust(&mut self, trust: Trust) {
-        if trust >= self.trust && trust.includes(self.settings.ordinal) {
-            (self.trust, self.is_trusted) = (trust, true);
-            self.taking.copy.iter_mut().for_each(|it| it.history.trust = trust);
         }
     }
 
@@ -133,11 +123,13 @@ impl Replica {
         }
     }
 
-    /// Says so if another replica of its list has another table.
+    /// Says so if another replica of its list has another table, or a later history of this one.
     pub fn complaint_of_other_table(&self) -> Option<String> {
         let mine = self.table_id()?;
         let mut tables = self.peers.recent().filter_map(|it| Some((it.ordinal, it.history?.table)));
-        let (ordinal, its) = tables.find(|&(_, its)| its != mine)?;
+        let Some((ordinal, its)) = tables.find(|&(_, its)| its != mine) else {
+            return self.complaint_of_other_history();
+        };
         Some(format!(
             "its disk has table {mine}, and that of --ordinal {} has table {its}: give the one that \
              is wrong its own disk, or an empty --data-dir",
@@ -159,7 +151,7 @@ impl Replica {
     }
 
     fn complaint_of_wait(&self) -> String {
-        let any = || self.peers.all().filter_map(|it| it.history).max_by_key(|it| it.trust);
+        let any = || self.peers.all().filter_map(|it| it.history).max_by_key(|it| it.trust.name());
         let Some(history) = self.history().or_else(any) else {
             return "it has no table, and hears of none: for a new fleet, start every replica and \
                     run `baton ids init`"

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use baton_protocol::table::{Shard, TableId};
 use baton_runtime::{Link, Mutex, Secret};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::TIMEOUT;
 use super::links::{self, Dialler, LinkEvent};
-use crate::replica::{Directive, Survey, Trust};
+use crate::replica::{Directive, Forked, Survey, Word};
 
 const POLL: Duration = Duration::from_millis(4);
 
@@ -161,14 +161,24 @@ impl Surveyor {
                 break surveys;
             }
         };
-        let trust = Trust::among(&surveys);
-        if trust.count() <= self.replicas() / 2 {
+        let table = self.only_table(&surveys)?;
+        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let Word { trust, directives } =
+            Word::among(&surveys, date, rand::random()).map_err(|Forked(one, other)| {
+                self.error(&format!(
+                    "--ordinal {} and --ordinal {} have gone on apart, each after its own `baton ids \
+                     trust`: give the one that is out of date an empty --data-dir",
+                    self.first + one,
+                    self.first + other
+                ))
+            })?;
+        if directives.len() <= self.replicas() / 2 {
             return Err(self.error(
                 "a majority of the replicas must run: start new ones, each with an empty \
-                 --data-dir, in place of those that are gone",
+                 --data-dir, in place of those that are gone, or that an earlier trust gave up",
             ));
         }
-        let table = self.only_table(&surveys)?.ok_or_else(|| {
+        let table = table.ok_or_else(|| {
             self.error("none of the replicas that answer has a table: `baton ids init` founds one")
         })?;
         loop {
@@ -179,7 +189,7 @@ impl Surveyor {
                 let absent = (0..self.replicas()).filter(|&it| !trust.includes(it));
                 return Ok(Trusted::Without(table, absent.map(|it| self.first + it).collect()));
             }
-            surveys.into_iter().for_each(|it| self.direct(Directive::Trust(it, trust)));
+            directives.iter().for_each(|&it| self.direct(it));
         }
     }
 
@@ -200,8 +210,9 @@ impl Surveyor {
     }
 
     fn direct(&self, directive: Directive) {
-        let (Directive::Found(survey, _) | Directive::Trust(survey, _)) = directive;
-        self.contacts.lock()[survey.ordinal].link.iter().for_each(|it| it.send(&Some(directive)));
+        if let Some(link) = &self.contacts.lock()[directive.ordinal()].link {
+            link.send(&Some(directive));
+        }
     }
 
     fn only_table(&self, surveys: &[Survey]) -> io::Result<Option<TableId>> {

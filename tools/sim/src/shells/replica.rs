@@ -74,7 +74,7 @@ impl ReplicaShell {
         match input {
             Input::FromOperator(call) => self.replica.handle_call(OPERATOR, call),
             Input::Found(table) => self.replica.found(table),
-            Input::Trust(trust) => self.replica.trust(trust),
+            Input::Trust(directive) => self.replica.obey(*directive),
             Input::Frame(socket, Frame::ToTable(call)) => {
                 self.replica.handle_call(caller(socket), call)
             }

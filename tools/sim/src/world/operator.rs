@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_ids::replica::Trust;
+use baton_ids::replica::Word;
 use baton_protocol::table::{Call, Order, Proposal, Restrictions, Status, TableId};
 use rand::Rng;
 
@@ -19,6 +19,9 @@ const INTERVAL: Duration = Duration::from_millis(100);
 
 /// For so long a shard has had no leader before the operator trusts it, or trusts it again.
 const TRUST_AFTER: Duration = Duration::from_secs(3);
+
+/// What the operator's calendar shows at the time zero, since 1970.
+const FIRST_DATE: Duration = Duration::from_secs(1_800_000_000);
 
 /// For the replicas to elect their first leader.
 const FOUNDING_LIMIT: Duration = Duration::from_secs(10);
@@ -113,8 +116,12 @@ impl World {
             return None;
         }
         let surveys = left.iter().map(|&it| Some(self.awake(it)?.replica.survey()));
-        let trust = Trust::among(&surveys.collect::<Option<Vec<_>>>()?);
-        left.into_iter().for_each(|it| self.network.post(it, Duration::ZERO, Input::Trust(trust)));
+        let surveys = surveys.collect::<Option<Vec<_>>>()?;
+        let word = Word::among(&surveys, FIRST_DATE + now, now.subsec_nanos()).ok()?;
+        for directive in word.directives {
+            let replica = self.setup.replicas_of(shard).nth(directive.ordinal())?;
+            self.network.post(replica, Duration::ZERO, Input::Trust(Box::new(directive)));
+        }
         self.history.shards[shard].trusted_at.push(now);
         Some(())
     }

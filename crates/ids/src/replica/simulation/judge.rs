@@ -7,7 +7,7 @@ use baton_protocol::table::Status;
 use raft::prelude::Entry;
 
 use super::Replica;
-use crate::disk::Life;
+use crate::disk::{Life, Trust};
 
 pub(super) const ENTRY_CHANGED: &str = "a committed entry changed";
 pub(super) const ENTRY_LOST: &str = "a leader lacks a committed entry";
@@ -23,8 +23,10 @@ pub(super) struct Judge {
     states: BTreeMap<u64, Status>,
     /// By ordinal, the last entry that its process has been seen to commit.
     seen: [u64; 5],
-    /// The ordinal of a replica that has another history.
+    /// The ordinal of a replica that has another table.
     pub ignores: Option<usize>,
+    /// The history that it judges.
+    pub trust: Trust,
 }
 
 impl Judge {
@@ -39,7 +41,7 @@ impl Judge {
 
     pub fn watch(&mut self, now: u64, replica: &Replica) {
         let (Some(member), ordinal) = (&replica.member, replica.settings.ordinal) else { return };
-        if self.ignores == Some(ordinal) {
+        if self.ignores == Some(ordinal) || replica.trust != self.trust {
             return;
         }
         let consensus = &member.consensus;

@@ -8,6 +8,7 @@ mod judge;
 mod lasting;
 mod mistakes;
 mod rejoining;
+mod trusts;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash};
@@ -82,6 +83,8 @@ type Filter = Box<dyn Fn(usize, usize, &PeerMessage) -> bool>;
 struct World {
     random: SmallRng,
     now: u64,
+    /// The date at which `now` was zero, by an operator's clock.
+    began_on: Duration,
     conditions: Conditions,
     machines: Vec<Machine>,
     /// Whether a few messages are lost, repeated or very late.
@@ -124,6 +127,7 @@ impl World {
             machines: (0..conditions.settings.replicas).map(machine).collect(),
             random,
             now: 0,
+            began_on: Duration::from_secs(1_800_000_000),
             conditions,
             is_rough: false,
             cuts: Vec::new(),

@@ -5,7 +5,7 @@ use baton_protocol::table::{Shard, TableId};
 use super::judge::Judge;
 use super::{Conditions, NEVER, TABLE, World};
 use crate::disk::Refusal;
-use crate::replica::{Settings, Trust};
+use crate::replica::Settings;
 
 impl World {
     #[track_caller]
@@ -13,12 +13,6 @@ impl World {
         assert!(!self.commits_within(3_000));
         let complaint = self.replica(ordinal).readiness().unwrap_err();
         assert!(complaint.contains(words), "{complaint}");
-    }
-
-    /// Does what `baton ids trust` does.
-    fn trust(&mut self) {
-        let surveys = Vec::from_iter(self.running().map(|it| it.survey()));
-        surveys.iter().for_each(|it| self.replica_mut(it.ordinal).trust(Trust::among(&surveys)));
     }
 }
 
