@@ -100,14 +100,16 @@ fn whole(table: &Table) -> (String, usize) {
 }
 
 #[test]
-fn a_gateway_whose_list_has_another_order_outlives_a_minoritys_loss() {
-    let (mut stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
+fn a_gateway_whose_list_has_another_order_serves_nothing_and_says_why() {
+    let (stage, chat) = (Stage::on_a_file(), Chat::new(1, 1));
     let [first, second, third] = stage.table.addresses.as_array().unwrap();
     let gateway = stage.start_with("a", &format!("--ids {third},{second},{first}"));
-    wait_until("a confirmed cancel", || gateway.api().cancel(&chat) == 200);
-    drop(stage.table.replicas.remove(1));
-    let other = Chat::new(1, 1);
-    wait_until("another", || gateway.api().cancel(&other) == 200);
+    gateway.wait_for_log("--ids, in the same order");
+    wait_until("its troubles", || {
+        gateway.metrics().is_ok_and(|it| it.get("baton_troubles") >= 2.0)
+    });
+    assert_eq!(gateway.api().cancel(&chat), 503);
+    assert_eq!(stage.table.status().leases.len(), 0);
 }
 
 #[test]

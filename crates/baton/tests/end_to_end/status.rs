@@ -8,7 +8,7 @@ use std::{fs, thread};
 use baton_lab::fleet::{NicFault, NicFaultKind, Role, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, Table, crash, gateway, heal, inject, output,
+    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, Relay, Table, crash, gateway, heal, inject, output,
     own_loopback, start, wait_for, wait_for_delayed_writes, wait_until,
 };
 
@@ -295,25 +295,19 @@ fn a_gateway_that_has_dropped_out_of_etcd_is_a_trouble_beside_its_namesake() {
     assert!(said.contains("etcd does not list it"), "it was missed");
 }
 
-mod known_issues {
-    use super::*;
-    use crate::support::Relay;
-
-    #[test]
-    #[should_panic(expected = "one replica counted as two")]
-    fn a_gateway_that_lists_one_replica_under_two_names_has_a_trouble() {
-        let ([etcd], table) = (Etcd::cluster(), Table::start(""));
-        let (alias, typo) = (Relay::to(&table.addresses[1]), format!("{}:7400", own_loopback()));
-        let [aliased, mistyped] = [&alias.address.to_string(), &typo].map(|third| {
-            let ids = table.flag().replace(&table.addresses[2], third);
-            Lone::start(&format!("gateway {ids} {}", etcd.flags()))
-        });
-        wait_to_be_told(&[&mistyped.admin], &format!("ID table answers at {typo}"));
-        // A busy machine can give it a passing one.
-        for _ in 0..10 {
-            thread::sleep(Duration::from_secs(2));
-            let troubles = aliased.metrics().unwrap().get("baton_troubles");
-            assert!(troubles > 0.0, "one replica counted as two");
-        }
+#[test]
+fn a_gateway_that_lists_one_replica_under_two_names_has_a_trouble() {
+    let ([etcd], table) = (Etcd::cluster(), Table::start(""));
+    let (alias, typo) = (Relay::to(&table.addresses[1]), format!("{}:7400", own_loopback()));
+    let [aliased, mistyped] = [&alias.address.to_string(), &typo].map(|third| {
+        let ids = table.flag().replace(&table.addresses[2], third);
+        Lone::start(&format!("gateway {ids} {}", etcd.flags()))
+    });
+    wait_to_be_told(&[&mistyped.admin], &format!("ID table answers at {typo}"));
+    // A busy machine can give it a passing one.
+    for _ in 0..10 {
+        thread::sleep(Duration::from_secs(2));
+        let troubles = aliased.metrics().unwrap().get("baton_troubles");
+        assert!(troubles > 0.0, "one replica counted as two");
     }
 }

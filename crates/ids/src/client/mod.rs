@@ -3,6 +3,7 @@
 //! | Part of a shard | Owns |
 //! |---|---|
 //! | [`links`] | which replicas answer, and which of them leads |
+//! | [`identity`] | which table they lead to |
 //! | [`session`] | the numbered commands |
 //! | [`congestion`] | how many of them may wait at a table that is behind |
 //! | [`cancel_window`] | how many of them may be one tenant's cancels |
@@ -29,6 +30,7 @@ mod congestion;
 mod events;
 mod hold;
 mod holds;
+mod identity;
 mod lease;
 mod links;
 mod lookups;
@@ -109,12 +111,14 @@ impl Client {
     pub fn handle_link_up(&mut self, now: Duration, ordinal: usize) {
         let (shard, ordinal) = self.locate(ordinal);
         self.shards[shard].observe(now);
+        self.shards[shard].identity.hear(ordinal, None);
         self.shards[shard].links.handle_up(now, ordinal);
     }
 
     pub fn handle_link_down(&mut self, now: Duration, ordinal: usize) {
         let (shard, ordinal) = self.locate(ordinal);
         self.shards[shard].observe(now);
+        self.shards[shard].identity.hear(ordinal, None);
         self.shards[shard].links.handle_down(now, ordinal);
     }
 
@@ -123,12 +127,14 @@ impl Client {
         let shard = &mut self.shards[index];
         shard.observe(now);
         match reply {
+            Reply::Standing(standing) => shard.handle_standing(now, ordinal, standing),
+            _ if shard.identity.is_stranger(ordinal) => {}
             Reply::LookedUp { cancelled, as_of, begun } => {
                 let is_news = shard.is_news(now, as_of);
                 shard.handle_looked_up(now, &cancelled, is_news);
                 self.lookups.handle_reply(index, is_news, &cancelled, begun);
             }
-            reply => shard.handle_reply(now, ordinal, reply),
+            reply => shard.handle_reply(now, reply),
         }
     }
 

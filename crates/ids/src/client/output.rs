@@ -157,7 +157,7 @@ pub enum LeaseLoss {
     )]
     RolledBack,
     #[error(
-        "a replica that --ids and --shards put in {expected} is in {found}: give every node the same \
+        "most replicas that --ids and --shards put in {expected} are not: one is in {found}: give every node the same \
          --ids and --shards"
     )]
     OtherShard { expected: Shard, found: Shard },

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{
-    Call, Command, Leader, LeaseId, Lessee, Outcome, Proposal, Read, Renewal, Reply, Shard,
-    Standing, TableId,
+    Call, Command, LeaseId, Lessee, Outcome, Proposal, Read, Renewal, Reply, Shard, Standing,
+    TableId,
 };
 
 use super::answers::Answers;
@@ -15,6 +15,7 @@ use super::barred::Barred;
 use super::clock::Clock;
 use super::events::Events;
 use super::hold::Hold;
+use super::identity::Identity;
 use super::lease::{Lease, Stage};
 use super::links::Links;
 use super::lookups::UnsentLookups;
@@ -36,12 +37,10 @@ const ACQUIRE_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct ShardClient {
     pub(super) id: LeaseId,
     lessee: Lessee,
-    shard: Shard,
+    pub(super) identity: Identity,
     pub(super) links: Links,
     /// None until the table has given it a lease.
     pub(super) session: Option<Session<Purpose>>,
-    /// Those of the table that has given it its lease, or is about to.
-    rollbacks: u32,
     acquire_at: Duration,
     pub(super) lease: Lease,
     pub(super) holds: BTreeMap<RequestKey, Hold>,
@@ -76,10 +75,9 @@ impl ShardClient {
         Self {
             id,
             lessee,
-            shard,
+            identity: Identity::new(shard, replicas),
             links: Links::new(id, replicas),
             session: None,
-            rollbacks: 0,
             acquire_at: Duration::ZERO,
             lease: Lease::new(),
             holds: BTreeMap::new(),
@@ -113,12 +111,11 @@ impl ShardClient {
         self.session.as_ref().map(|it| it.table)
     }
 
-    pub(super) fn handle_reply(&mut self, now: Duration, ordinal: usize, reply: Reply) {
+    pub(super) fn handle_reply(&mut self, now: Duration, reply: Reply) {
         let own = self.table();
         match reply {
-            Reply::Standing(standing) => self.handle_standing(now, ordinal, standing),
             _ if self.lease.is_over() => {}
-            Reply::Acquired(table) if own.is_none() => {
+            Reply::Acquired(table) if own.is_none() && Some(table) == self.identity.table() => {
                 self.session = Some(Session::new(now, table));
             }
             Reply::Applied { table, first, outcomes, commit_time } if Some(table) == own => {
@@ -129,7 +126,7 @@ impl ShardClient {
                     self.handle_outcome(now, &command, purpose, outcome);
                 }
             }
-            Reply::LeaseEnded(table) if own.is_none_or(|it| it == table) => {
+            Reply::LeaseEnded(table) if Some(table) == self.identity.table() => {
                 self.lose_lease(LeaseLoss::Ended);
             }
             Reply::Cancelled(id, at) if self.lease.stop_at().is_some() => {
@@ -145,28 +142,19 @@ impl ShardClient {
         }
     }
 
-    fn handle_standing(&mut self, now: Duration, ordinal: usize, standing: Option<Standing>) {
-        let is_foreign = |it: &Standing| self.table().is_some_and(|own| own != it.table);
-        match standing {
-            Some(Standing { shard: found, .. }) if found != self.shard => {
-                self.lose_lease(LeaseLoss::OtherShard { expected: self.shard, found });
-            }
-            // One with no leader may only have come back with the disk of an earlier table.
-            Some(it) if is_foreign(&it) && it.leader != Leader::Unknown => {
-                self.lose_lease(LeaseLoss::OtherTable);
-            }
-            // The table may have lost tokens that this gateway has delivered, and be given others.
-            Some(it) if it.rollbacks > self.rollbacks && self.table() == Some(it.table) => {
-                self.lose_lease(LeaseLoss::RolledBack);
-            }
-            Some(it) if it.rollbacks < self.rollbacks && self.table() == Some(it.table) => {
-                self.links.hear(now, ordinal, None);
-            }
-            Some(it) if self.session.is_none() && it.leader != Leader::Unknown => {
-                self.rollbacks = it.rollbacks;
-                self.links.hear(now, ordinal, standing);
-            }
-            _ => self.links.hear(now, ordinal, standing),
+    pub(super) fn handle_standing(
+        &mut self,
+        now: Duration,
+        ordinal: usize,
+        standing: Option<Standing>,
+    ) {
+        self.identity.hear(ordinal, standing);
+        if self.session.is_none() {
+            self.identity.choose();
+        }
+        self.links.hear(now, ordinal, standing.filter(|_| !self.identity.is_stranger(ordinal)));
+        if let Some(loss) = self.identity.loss() {
+            self.lose_lease(loss);
         }
     }
 
@@ -293,9 +281,13 @@ impl ShardClient {
         if self.session.is_some() || now < self.acquire_at {
             return;
         }
+        let Some(table) = self.identity.table() else { return };
         for route in self.links.to_leaders() {
+            if self.identity.is_stranger(route.ordinal) {
+                continue;
+            }
             let proposal = Proposal::Acquire { lease: self.id, lessee: self.lessee.clone() };
-            self.links.send(route.ordinal, Call::Propose(route.standing.table, proposal));
+            self.links.send(route.ordinal, Call::Propose(table, proposal));
             self.acquire_at = now + ACQUIRE_INTERVAL;
         }
     }

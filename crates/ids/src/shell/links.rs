@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::Reply;
-use baton_runtime::{Connection, Frame, Link, OtherReplica, Purpose, Secret, TAG_BYTES, net};
+use baton_runtime::{
+    Connection, Frame, Link, OtherReplica, Purpose, Secret, TAG_BYTES, Trouble, net,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
@@ -102,13 +104,19 @@ pub(super) async fn keep<M: Frame>(
     mut on_error: impl FnMut(&io::Error),
 ) {
     let (address, mut back_off, mut has_worked) = (&addresses[ordinal], REDIAL_AFTER_MIN, false);
+    let wrong_replica = Trouble::default();
     loop {
         let mut dialled = dialler.dial(address, secret, purpose(ordinal, addresses.len())).await;
-        // The list's order matters only to those who vote. If its length has changed under a running
-        // gateway, that must meet the new table, and exit. One that starts with a wrong length is told so.
-        if let (Dialler::Client, Err(error)) = (dialler, &dialled)
-            && let Some(&OtherReplica(identity)) = error.get_ref().and_then(|it| it.downcast_ref())
-            && (has_worked || (identity >> 16) as usize == addresses.len())
+        let other =
+            dialled.as_ref().err().and_then(|it| it.get_ref()?.downcast_ref::<OtherReplica>());
+        match other {
+            Some(error) => _ = wrong_replica.report(format!("{address}: {error}")),
+            None => wrong_replica.clear(),
+        }
+        // The list has another length now, so a running gateway must meet the new table, and exit if a
+        // majority has that. One that starts with a wrong length is only told so.
+        if let Some(&OtherReplica(identity)) = other
+            && (dialler, has_worked, identity as u16) == (Dialler::Client, true, ordinal as u16)
         {
             dialled = dialler.dial(address, secret, Purpose::Replica(identity)).await;
         }

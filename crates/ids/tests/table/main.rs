@@ -20,6 +20,7 @@ mod room;
 mod runs;
 mod search;
 mod shards;
+mod strangers;
 mod turns;
 mod unlogged;
 

@@ -67,8 +67,10 @@ fn a_gateway_with_another_list_or_count_of_shards_refuses_the_table() {
         let mut client = Client::new(lease(1), lessee(1), 6, 2);
         let standing =
             Standing { table: TableId(1), term: 1, leader: Leader::Me, shard: found, rollbacks: 0 };
-        client.handle_link_up(ms(0), 4);
-        client.handle_reply(ms(0), 4, Reply::Standing(Some(standing)));
+        for ordinal in [4, 5] {
+            client.handle_link_up(ms(0), ordinal);
+            client.handle_reply(ms(0), ordinal, Reply::Standing(Some(standing)));
+        }
         let loss = LeaseLoss::OtherShard { expected, found };
         assert_eq!(client.poll_event(), Some(Event::LeaseLost(loss)));
     }
