@@ -49,6 +49,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Workers that are short of CPU](workers-short-of-cpu.md)
 - [Workers that limp](workers-that-limp.md)
 - [How long a request waits](patience.md)
+- [A request is new or begun, and one function ends it](new-or-begun.md)
 - [A silent worker is not a dead one](a-silent-worker-is-not-a-dead-one.md)
 - [A link buried by retries](a-link-buried-by-retries.md)
 - [Room for one token](room-for-one-token.md)

@@ -508,6 +508,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A lost stream's resume got `busy`](a-lost-streams-resume-got-busy.md)
 - [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
 - [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md), which is open
+- [Gateway: a resume got `busy` or `unavailable`](gateway-resume-got-busy-or-unavailable.md)
+- [Gateway: its own pause gave uploads a 400](gateway-pause-gave-uploads-a-400.md)
+- [Router: a stream that only one pool could hold failed when that worker restarted](router-stream-that-fits-one-pool-failed.md)
 - [A request that was paused for memory delivered uncommitted tokens](paused-request-delivers-uncommitted-tokens.md)
 - [vLLM worker: every failure in an engine was called a broken transfer](engine-failures-were-called-broken-transfers.md)
 - [ID table: a disk that returned after `baton ids trust` split, erased or stopped it](id-table-split-by-a-disk-that-returned-after-trust.md)

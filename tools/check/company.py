@@ -87,7 +87,7 @@ class Company:
                 if b - a > 0.2 and b > loss.start and self.is_only(loss, min(a, judge.by_id[c.key][0].sent), b) and not self.is_paused_for_limit(c, b):
                     judge.figures["longest pause for a zone, ms"] = max(judge.figures["longest pause for a zone, ms"], round(1000 * (b - a)))
                     judge.in_time("Z3", a, a + ZONE_PAUSE, b, lambda: f"{judge.name(c)} paused from {a:.3f} for {b - a:.3f} s")
-            is_due = c.sent > loss.start + (ZONE_PAUSE if c.after else ZONE_RECOVERY) and self.is_only(loss, judge.by_id[c.key][0].sent, c.head or c.over)
+            is_due = c.sent > loss.start + (0 if c.after else ZONE_RECOVERY) and self.is_only(loss, judge.by_id[c.key][0].sent, c.head or c.over)
             if is_due and c.status in (200, 429, 503) and not c.is_over_limit and not judge.table.may_refuse(c) and not judge.is_stalled(c.sent, c.head):
                 self.check("Z4", c.status == 200, c.sent,
                            lambda: f"{judge.name(c)} was refused {c.sent - loss.start:.1f} s after {loss.zone} was lost ({loss.how})")

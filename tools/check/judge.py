@@ -338,10 +338,12 @@ class Judge:
         faults = [f for f in self.near(c.sent, end) if f is not despite]
         if c.is_over_limit:
             return None  # L2 and L3 ask why.
+        if c.after and not (grounds.VERSION_GONE and "model has changed" in c.message):
+            return "R6"
         if promise := self.company.shield(c, faults):
             return promise
         if getattr(self.fleet, "full", False) and c.sent < self.of["healed"][0].at + RECOVERY:
-            return "T1" if hasattr(self.fleet, "hogs") and not c.is_hog and all(f.kind in ("overload", "start") for f in faults) and not c.after else None
+            return "T1" if hasattr(self.fleet, "hogs") and not c.is_hog and all(f.kind in ("overload", "start") for f in faults) else None
         if not faults:
             return "F3"
         if all(f.kind == "secret" for f in faults):
@@ -367,7 +369,9 @@ class Judge:
         if c.is_stream and not self.is_away(c.gateway, c.sent, limit) and not self.excuses.may_run_on(c, limit):
             self.in_time("P5", c.sent, limit, c.head or c.over, lambda: f"{self.name(c)} had no token or error for {(c.head or c.over) - c.sent:.3f} s")
             first = c.events[0][0] if c.events else c.over
-            if c.status == 200 and not c.answer.stops:
+            # A resume has its status at once, and then waits as its stream would have.
+            may_wait = c.after and (self.near(c.sent, first) or self.company.is_paused_for_limit(c, first))
+            if c.status == 200 and not c.answer.stops and not may_wait:
                 self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s")
 
     def pauses(self, c):
@@ -442,7 +446,7 @@ class Judge:
         earlier = [o for o in self.by_id[c.key] if o.conn < c.conn and o.texts]
         if not c.after or c.is_foreign or c.start < 100 * WIDTH or not earlier or not c.is_stream or c.timeout:
             return
-        last, end = earlier[-1], c.head or c.over
+        last, end = earlier[-1], c.events[0][0] if c.events else c.over
         is_cut_off = lambda f: f.kind == "cut" and f.nodes == [last.gateway] != [c.gateway]
         is_lost = self.is_away(last.gateway, last.sent, c.sent) or any(map(is_cut_off, self.near(c.sent, c.sent, 0)))
         heard = last.head if last.paused else last.texts[-1][0]

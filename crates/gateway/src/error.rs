@@ -21,6 +21,9 @@ pub enum Code {
     /// The model wrote what the request forbade, or what cannot be read.
     InvalidAnswer,
     Unavailable,
+    /// The body did not come in time. Only its status differs from `Unavailable`'s.
+    #[strum(serialize = "unavailable")]
+    TooSlow,
     Timeout,
 }
 
@@ -78,8 +81,6 @@ impl Error {
     pub const BUSY: Self = Code::Busy.because("The fleet is at capacity. Try again shortly.");
     const BATCH_BUSY: Self =
         Code::Busy.because("Nothing is left over for batch work now. Try again later.");
-    pub(crate) const STALLED: Self =
-        Code::Busy.because("Transfers between workers are stalled. Try again shortly.");
     pub const CANCELLED: Self = Code::Cancelled.because("The request was cancelled.");
     pub(crate) const DUPLICATES: Self =
         Code::Busy.because("Too many connections are reading this answer. Try again shortly.");
@@ -94,8 +95,6 @@ impl Error {
         .because("No prefill or no decode node of this model is working. Try again later.");
     pub const NO_SUCH_MODEL: Self = Code::ModelNotFound
         .because("That model does not exist, or no worker serves it. GET /v1/models lists them.");
-    pub const NO_FIRST_TOKEN: Self =
-        Code::Unavailable.because("No token came in time. Retry the request.");
     pub(crate) const UNCOMMITTED: Self = Code::Unavailable
         .because("The ID table does not answer, so this answer cannot go on. Resume it later.");
     pub(crate) const LEASE_LOST: Self =
@@ -158,12 +157,9 @@ impl From<baton_ids::Error> for Error {
             Expired => Self::EXPIRED,
             Stopping => Self::STOPPING,
             NoRoom | TableBusy | TooManyCancels => Code::Busy.because(error.into()),
-            TableSilent
-            | TableSlow
-            | TableRefusesIds
-            | TableConfirmsNoCancel
-            | GatewaySilent
-            | WasPaused => Code::Unavailable.because(error.into()),
+            TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent | WasPaused => {
+                Code::Unavailable.because(error.into())
+            }
         }
     }
 }

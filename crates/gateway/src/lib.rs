@@ -36,7 +36,7 @@ mod text_weights;
 
 pub use action::Action;
 use baton_cluster::links;
-pub use chat::{Chat, ClientId, ConnectionId, Ending, TenantTerms, Terms, Update};
+pub use chat::{Chat, ClientId, ConnectionId, Ending, Stage, TenantTerms, Terms, Update};
 pub use error::{Code, Error, Retry};
 pub use event_id::{Cursor, EventId};
 pub use gateway::Gateway;

@@ -11,6 +11,7 @@ const fn row(code: Code) -> (u16, &'static str) {
         Code::InvalidApiKey => (401, "authentication_error"),
         Code::ModelNotFound | Code::NoSuchRoute => (404, "invalid_request_error"),
         Code::Conflict | Code::Expired => (409, "invalid_request_error"),
+        Code::TooSlow => (408, "timeout_error"),
         Code::TooLarge => (413, "invalid_request_error"),
         Code::Busy => (429, "rate_limit_error"),
         Code::Cancelled => (499, "cancelled_error"),

@@ -6,8 +6,8 @@
 //! A tenant's models take turns at its permits, and each is behind by itself.
 //! Batch requests get only the permits that interactive ones leave.
 //!
-//! A tenant's resumes go before its new requests, and may wait far longer, since all of a lost gateway's come
-//! at once. They use the tenant's own permits, so a request that only claims to be one gains no share.
+//! A tenant's resumes go before its new requests, and are never refused here: their leases of memory
+//! bound them. They use the tenant's own permits, so a request that only claims to be one gains no share.
 //!
 //! Refusals need permits too. A client that is refused may come straight back, and a crowd of those would
 //! otherwise wait in the kernel's queues, where nothing can tell a cancel from them. But a proxy's requests
@@ -18,13 +18,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::Error;
+use baton_gateway::{Error, Stage};
 use baton_protocol::{Account, Class, PerClass};
-use baton_runtime::{Mutex, ROUNDS_PER_BATCH};
+use baton_runtime::{Mutex, ROUNDS_PER_BATCH, awake_timeout};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::model_key::ModelKey;
 
@@ -50,12 +50,6 @@ const WAITERS_IN_OVERLOAD: usize = 2 * BYTES_PER_BATCH / REQUEST_BYTES;
 
 /// It may wait as long again for a parser, or to be refused, and `busy` is promised within 2 s.
 const WAIT_MAX: Duration = Duration::from_millis(750);
-
-/// A resume's waits for its permit, a parser and a renderer, in all. Its first token is promised within 5 s.
-const RESUME_WAIT_MAX: Duration = Duration::from_secs(4);
-
-/// A tenant's resumes are behind only if so many wait, which is more streams than a thread carries.
-const RESUMES_MAX: usize = 8192;
 
 /// So many in a round take about 10 ms, and carry ten times a thread's rated load. They are mostly of
 /// connections that are kept, since a new one costs ten times as much.
@@ -91,9 +85,8 @@ struct QuickRefusals {
 /// Who waits. Each party has a queue, and a share of the permits by its weight.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Party {
-    New(Account),
-    /// While any of these waits, the same account's new requests get no turn.
-    Resumes(Account),
+    /// While an account has resumes waiting, its new requests get no turn.
+    Requests(Account, Stage),
     Refusals,
 }
 
@@ -110,31 +103,39 @@ impl From<Party> for Line {
     }
 }
 
-/// How long a request may wait for one step, and what its client is told after that.
-pub(crate) struct WaitLimit {
-    pub(crate) time: Duration,
-    pub(crate) error: Error,
+/// How long a request may wait for one step.
+#[derive(Clone, Copy)]
+pub(crate) enum WaitLimit {
+    /// It is new, and is then told `busy`.
+    For(Duration, Class),
+    /// It is a resume.
+    None,
 }
 
 impl WaitLimit {
     pub(crate) async fn apply<T>(self, step: impl Future<Output = T>) -> Result<T, Error> {
-        timeout(self.time, step).await.map_err(|_| self.error)
+        match self {
+            Self::For(time, class) => {
+                awake_timeout(time, step).await.map_err(|_| Error::busy(class))
+            }
+            Self::None => Ok(step.await),
+        }
     }
 }
 
 impl Party {
-    /// For a request that has `waited` since its body was read.
-    pub(crate) fn wait_limit(self, waited: Duration) -> WaitLimit {
-        let (time, error) = match self {
-            Self::Resumes(_) => (RESUME_WAIT_MAX.saturating_sub(waited), Error::NO_FIRST_TOKEN),
-            Self::New(_) | Self::Refusals => (WAIT_MAX, Error::busy(self.class())),
-        };
-        WaitLimit { time, error }
+    pub(crate) fn wait_limit(self) -> WaitLimit {
+        match self {
+            Self::Requests(_, Stage::Begun) => WaitLimit::None,
+            Self::Requests(_, Stage::New) | Self::Refusals => {
+                WaitLimit::For(WAIT_MAX, self.class())
+            }
+        }
     }
 
     fn account(self) -> Option<Account> {
         match self {
-            Self::New(account) | Self::Resumes(account) => Some(account),
+            Self::Requests(account, _) => Some(account),
             Self::Refusals => None,
         }
     }
@@ -159,7 +160,14 @@ impl Queue {
 
     fn push(&mut self, model: ModelKey, waiter: Waiter) {
         match self.lines.iter_mut().find(|it| it.0 == model) {
-            Some((_, waiters)) => waiters.push_back(waiter),
+            Some((_, waiters)) => {
+                // Those whose clients have left hold no lease, so nothing else bounds them.
+                if waiters.len() == waiters.capacity() {
+                    waiters.retain(|it| !it.permit.is_closed());
+                    waiters.reserve(waiters.len());
+                }
+                waiters.push_back(waiter);
+            }
             None => self.lines.push_back((model, [waiter].into())),
         }
     }
@@ -218,8 +226,11 @@ impl ParseQueue {
     /// As [`ParseQueue::wait`], for a request that only its body shows to be batch. Its refusal takes one of
     /// its party's permits, so that a flood which is too large even to read is still refused unread.
     pub(crate) async fn wait_as_batch(&self, line: Line, body_bytes: usize) -> Result<(), Error> {
-        let account = line.party.account().expect("a request has one");
-        let batch = Line { party: Party::New(Account { class: Class::Batch, ..account }), ..line };
+        let Party::Requests(account, stage) = line.party else { unreachable!("it is a request") };
+        let batch = Line {
+            party: Party::Requests(Account { class: Class::Batch, ..account }, stage),
+            ..line
+        };
         if !self.is_behind(batch) {
             return self.wait(batch, body_bytes).await;
         }
@@ -245,7 +256,7 @@ impl ParseQueue {
     async fn wait_as(&self, line: Line, bytes: usize) -> Result<(), Error> {
         let Some(permit) = self.queues.lock().join(line, bytes) else { return Ok(()) };
         self.has_waiters.notify_one();
-        line.party.wait_limit(Duration::ZERO).apply(permit).await?.map_err(|_| Error::STOPPING)
+        line.party.wait_limit().apply(permit).await?.map_err(|_| Error::STOPPING)
     }
 }
 
@@ -255,13 +266,13 @@ impl Queues {
         let is_recent = |time: &Instant| now <= *time + DELAY_MAX;
         let is_late = |&&(model, ref waiters): &&(_, VecDeque<Waiter>)| {
             let room = match party {
-                Party::New(_)
+                Party::Requests(_, Stage::Begun) => return false,
+                Party::Requests(..)
                     if self.refused_at.get(&Line { party, model }).is_some_and(is_recent) =>
                 {
                     WAITERS_IN_OVERLOAD
                 }
-                Party::New(_) => WAITERS_MAX,
-                Party::Resumes(_) => return waiters.len() >= RESUMES_MAX,
+                Party::Requests(..) => WAITERS_MAX,
                 Party::Refusals => usize::MAX,
             };
             waiters.len() > room / self.order[party.class()].len()
@@ -304,7 +315,9 @@ impl Queues {
             && let Some(party) =
                 self.order.interactive.pop_front().or_else(|| self.order.batch.pop_front())
         {
-            if matches!(party, Party::New(it) if self.by_party.contains_key(&Party::Resumes(it))) {
+            if let Party::Requests(account, Stage::New) = party
+                && self.by_party.contains_key(&Party::Requests(account, Stage::Begun))
+            {
                 self.order[party.class()].push_back(party);
                 continue;
             }
@@ -330,13 +343,13 @@ impl Queues {
 mod tests {
     use baton_protocol::Tenant;
     use tokio::task::JoinSet;
-    use tokio::time::{advance, sleep};
+    use tokio::time::{advance, sleep, timeout};
 
     use super::*;
 
-    const HOG: Party = Party::New(Account::ordinary(Tenant([1; 16])));
-    const MODEST: Party = Party::New(Account::ordinary(Tenant([2; 16])));
-    const HOGS_RESUMES: Party = Party::Resumes(Account::ordinary(Tenant([1; 16])));
+    const HOG: Party = Party::Requests(Account::ordinary(Tenant([1; 16])), Stage::New);
+    const MODEST: Party = Party::Requests(Account::ordinary(Tenant([2; 16])), Stage::New);
+    const HOGS_RESUMES: Party = Party::Requests(Account::ordinary(Tenant([1; 16])), Stage::Begun);
 
     /// Four of these fill a batch.
     const LONG_BYTES: usize = BYTES_PER_BATCH / 4 - REQUEST_BYTES;
@@ -363,7 +376,8 @@ mod tests {
     fn permits_go_by_weight_and_batch_requests_get_what_is_left() {
         let account = |number| Account::ordinary(Tenant([number; 16]));
         let large = Account { weight: baton_protocol::Weight::new(3).unwrap(), ..account(1) };
-        let parties = [Account { class: Class::Batch, ..large }, large, account(2)].map(Party::New);
+        let parties = [Account { class: Class::Batch, ..large }, large, account(2)]
+            .map(|it| Party::Requests(it, Stage::New));
         let mut queues = Queues { bytes_given: BYTES_PER_BATCH, ..Queues::default() };
         let permits =
             parties.map(|it| Vec::from_iter((0..100).flat_map(|_| queues.join(it, REQUEST_BYTES))));
@@ -483,22 +497,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_lost_gateways_resumes_wait_for_seconds_and_none_is_refused() {
+    async fn a_lost_gateways_resumes_wait_for_minutes_and_none_is_refused() {
         let queue = Arc::<ParseQueue>::default();
-        let resumes = ask(&queue, HOGS_RESUMES, LONG_BYTES, 4000).await;
-        advance(Duration::from_secs(3)).await;
+        let resumes = ask(&queue, HOGS_RESUMES, LONG_BYTES, 40_000).await;
+        advance(Duration::from_secs(300)).await;
         assert!(!queue.is_behind(HOGS_RESUMES));
         tokio::spawn(queue.clone().run());
         assert!(resumes.join_all().await.iter().all(Result::is_ok));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_flood_of_resumes_is_bounded_in_number_and_in_time() {
-        let (queue, began) = (Arc::<ParseQueue>::default(), Instant::now());
-        let flood = ask(&queue, HOGS_RESUMES, 0, RESUMES_MAX + 32).await;
-        assert_eq!([HOGS_RESUMES, MODEST].map(|it| queue.is_behind(it)), [true, false]);
-        assert!(flood.join_all().await.iter().all(|it| *it == Err(Error::NO_FIRST_TOKEN)));
-        assert_eq!(began.elapsed(), RESUME_WAIT_MAX);
+    async fn resumes_whose_clients_have_left_do_not_pile_up() {
+        let queue = Arc::<ParseQueue>::default();
+        let _waiting = ask(&queue, HOGS_RESUMES, 0, 132).await;
+        (0..100_000).for_each(|_| drop(queue.queues.lock().join(HOGS_RESUMES, REQUEST_BYTES)));
+        assert!(waiting(&queue, HOGS_RESUMES) < 1000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_resume_that_only_its_body_shows_to_be_batch_is_not_refused() {
+        let queue = Arc::<ParseQueue>::default();
+        let _others = ask(&queue, MODEST, 0, 100).await;
+        let mut resume = std::pin::pin!(queue.wait_as_batch(HOGS_RESUMES.into(), 0));
+        assert!(timeout(10 * WAIT_MAX, &mut resume).await.is_err(), "it was refused");
+        tokio::spawn(queue.clone().run());
+        assert_eq!(resume.await, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]

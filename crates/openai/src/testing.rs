@@ -114,7 +114,7 @@ impl Feed {
             let envelope =
                 Envelope::new(RequestName::of("id"), 0, Framing::IdFields, Usage::Omitted);
             let renderer = Renderer::new(Arc::new(model()), DIALECTS[0], envelope, None);
-            (dispatcher.listen(id, true, false), renderer)
+            (dispatcher.listen(id, true, baton_gateway::Stage::New), renderer)
         };
         let serving = connection.serve(id.tenant).unwrap();
         let mut answer = Answer::new(choice(0), (1..choices).map(choice).collect(), serving);

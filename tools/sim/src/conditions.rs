@@ -29,6 +29,8 @@ pub(crate) struct Conditions {
     /// Whether there will be any flipped bits.
     pub(crate) is_noisy: bool,
     pub(crate) scale: Scale,
+    /// How long a resume waits for a parser.
+    pub(crate) resume_parse_time: Duration,
 }
 
 /// How much larger pages are modelled than they are. Speeds and buffers are in modelled bytes.
@@ -72,6 +74,7 @@ impl Conditions {
         round: Duration::from_micros(500),
         latency: Duration::from_micros(200),
         jitter: Duration::from_micros(100),
+        resume_parse_time: Duration::ZERO,
         zone_delay: Duration::ZERO,
         bytes_per_s: 3_125_000_000,
         segment_bytes: 256 << 10,

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Chat, ClientId};
+use baton_gateway::{Chat, ClientId, Stage};
 use baton_ids::replica::{Directive, PeerMessage};
 use baton_protocol::{Call, Member, Reply, table};
 use baton_transport::verbs;
 
 use crate::faults::Operation;
-use crate::ids::{Life, RequestNumber, Socket};
+use crate::ids::{Life, ProcessId, RequestNumber, Socket};
 
 /// The large ones are boxed, as the heap moves its entries about.
 pub(crate) enum Event {
@@ -61,6 +61,10 @@ pub(crate) enum Input {
     // To a gateway.
     Members(Vec<Member>),
     Open(ClientId, Chat),
+    /// A request's head has come, and its body has yet to be read or parsed.
+    Upload(ClientId, table::Id, Stage),
+    /// That upload has been parsed.
+    Parsed(ClientId, Chat),
     Close(ClientId),
     Cancel(ClientId, table::Id),
 
@@ -108,6 +112,8 @@ pub(crate) enum Act {
     Duplicate(RequestNumber),
     Cancel(RequestNumber),
     Resume(ClientId),
+    /// That gateway has taken its time over a resume.
+    Parsed(ProcessId, ClientId, Box<Chat>),
 }
 
 impl Input {

@@ -88,7 +88,7 @@ impl<'a> Excuses<'a> {
         Spans::from_iter(faults.chain(waits)).gaps(&time)
     }
 
-    /// Whether a fault is reason for `busy` or `unavailable` before the first token.
+    /// Whether a fault is reason for `busy` or `unavailable` before an answer's first token.
     /// - promises.md: "Within 10 s after an overload or a fault, the fleet is itself again"
     /// - promises.md: "While a gateway cannot reach"
     pub(crate) fn may_refuse(&self, record: &Record, connection: &Connection) -> bool {
@@ -98,15 +98,29 @@ impl<'a> Excuses<'a> {
             it.is_felt(&time, if is_a_gateways { it.recovery() } else { RECOVERY })
         };
         let mut faults = self.history.faults.iter().filter(is_felt);
+        faults.any(|it| self.concerns_streams(it, gateway, record.model))
+            || (connection.outcome == Outcome::Error(ErrorCode::Unavailable)
+                && self.may_lack_the_table(record, connection))
+    }
+
+    /// Whether a resume may get `unavailable` in place of its 200. No fault of a worker is a reason.
+    /// - promises.md: "While a gateway cannot reach"
+    /// - api.md: "or a gateway that is stopping"
+    pub(crate) fn may_refuse_a_resume(&self, record: &Record, connection: &Connection) -> bool {
+        let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
+        let drains = |it: &Fault| it.drains(gateway) && it.is_felt(&(ended..ended), CANCEL_LIMIT);
+        self.history.faults.iter().any(drains) || self.may_lack_the_table(record, connection)
+    }
+
+    fn may_lack_the_table(&self, record: &Record, connection: &Connection) -> bool {
+        let (gateway, time) = (ProcessId(connection.gateway), connection.sent..connection.ended);
         let has_no_lease = self
             .history
             .tenure(gateway, time.end)
             .is_some_and(|it| self.may_lack_a_lease(it, time.start) || it.lapsed_at <= time.end);
-        let has_no_table = self.made_up(record, connection).is_none()
-            && self.reach(record, connection).hindrances(gateway).meet(&time);
-        faults.any(|it| self.concerns_streams(it, gateway, record.model))
-            || (connection.outcome == Outcome::Error(ErrorCode::Unavailable)
-                && (has_no_lease || has_no_table))
+        has_no_lease
+            || (self.made_up(record, connection).is_none()
+                && self.reach(record, connection).hindrances(gateway).meet(&time))
     }
 
     /// Whether the record's answer may have been served with no log.

@@ -97,6 +97,8 @@ pub(crate) enum Harm {
     CutFromList(ProcessId),
     /// Nothing passes between a gateway and its clients.
     CutFromClients(ProcessId),
+    /// Thousands of uploads open their IDs at a gateway.
+    Flood(ProcessId),
     Nic {
         decode: ProcessId,
         kind: FaultKind,

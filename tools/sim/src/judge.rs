@@ -32,6 +32,9 @@ const FINISH_LIMIT: Duration = Duration::from_secs(600);
 /// Time enough for a stream to wait for room as a new request would, and to be prefilled again.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 
+/// For the table to open a resume's ID, and to send its log.
+const CONFIRMATION_MAX: Duration = Duration::from_secs(1);
+
 /// For replicas that have all healed to rejoin, or to be trusted, and to elect a leader.
 const TABLE_RECOVERY: Duration = Duration::from_secs(10);
 
@@ -192,6 +195,9 @@ impl Scenario {
                     "{outcome:?} without cause at {gateway} in {time:?}: {record:?} beside {rivals:?}"
                 ));
             }
+            if self.is_late_for_its_200(record, connection, excuses) {
+                problems.push(format!("a resume waited for its 200 without cause: {record:?}"));
+            }
             let pauses =
                 pauses(connection).flat_map(|it| excuses.calm_parts(record, connection, it));
             let is_long = |it: &Range<Duration>| it.end.saturating_sub(it.start) > PAUSE_MAX;
@@ -224,6 +230,28 @@ impl Scenario {
         }
     }
 
+    /// A resume's status waits for the table, and for no worker.
+    fn is_late_for_its_200(
+        &self,
+        record: &Record,
+        connection: &Connection,
+        excuses: &Excuses,
+    ) -> bool {
+        let gateway = ProcessId(connection.gateway);
+        let answered_at = connection.accepted.unwrap_or(connection.ended);
+        let wait =
+            answered_at.min(connection.sent + self.setup.conditions.resume_parse_time)..answered_at;
+        let delays = excuses.reach(record, connection).delays(gateway);
+        let is_cut_off =
+            |it: &Fault| matches!(it.harm, Harm::CutFromClients(cut) if cut == gateway);
+        connection.resumed_at > 0
+            && !excuses.faults_in(wait.clone()).any(is_cut_off)
+            && delays
+                .gaps(&wait)
+                .iter()
+                .any(|it| it.end.saturating_sub(it.start) > CONFIRMATION_MAX)
+    }
+
     /// Whatever else befalls a request that has been admitted, it only pauses.
     fn may_end_so(
         &self,
@@ -239,14 +267,17 @@ impl Scenario {
         let mut faults = excuses.faults_in(connection.sent..connection.ended);
         match code {
             ErrorCode::Busy => {
-                connection.tokens == 0
+                connection.position() == 0
                     && (excuses.may_refuse(record, connection)
                         || self.could_fill_the_table(connection.ended, all)
                         || self.was_loaded(record, connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
-            ErrorCode::Unavailable if connection.tokens == 0 => {
+            ErrorCode::Unavailable if connection.position() == 0 => {
                 excuses.may_refuse(record, connection)
+            }
+            ErrorCode::Unavailable if connection.accepted.is_none() => {
+                excuses.may_refuse_a_resume(record, connection)
             }
             ErrorCode::Unavailable => excuses.may_give_up(record, connection),
             ErrorCode::Timeout => {
@@ -264,7 +295,8 @@ impl Scenario {
             ErrorCode::Expired => excuses.may_have_expired(record, connection, rivals),
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
-                pages_for(tokens as usize) > self.setup.decode_pages as usize
+                connection.position() == 0
+                    && pages_for(tokens as usize) > self.setup.decode_pages as usize
             }
             _ => false,
         }
@@ -385,12 +417,14 @@ fn losses_without_cause(excuses: &Excuses, history: &History) -> Vec<String> {
     leases.chain(writes).collect()
 }
 
-/// Between tokens, and after the last. The checker times the wait for the first.
+/// Between tokens, after the last, and before a resume's first. The checker times the wait for an answer's first.
 fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
-    let Connection { first_token, longest_gap: gap, last_token, ended, .. } = *connection;
+    let Connection { accepted, first_token, longest_gap: gap, last_token, ended, .. } = *connection;
+    let resumed = accepted.filter(|_| connection.resumed_at > 0);
+    let resumed = resumed.map(|at| at..first_token.unwrap_or(ended));
     let pauses =
         first_token.map(|first| [gap.began.max(first)..gap.began + gap.length, last_token..ended]);
-    pauses.into_iter().flatten()
+    pauses.into_iter().flatten().chain(resumed)
 }
 
 impl World {

@@ -348,7 +348,7 @@ fn resume_long_answers(gateway: &mut Lone, answers: u64) -> Vec<Chat> {
 }
 
 #[test]
-fn a_gateway_that_is_behind_takes_a_resume_only_if_a_fault_has_ended_its_stream() {
+fn a_gateway_that_is_behind_takes_any_resume_that_the_table_confirms() {
     for is_orphan in [None, Some(false), Some(true)] {
         let (mut gateway, mut other) = (gateway_with_two_workers(), gateway_with_two_workers());
         let chat = chat("resumed", 1);
@@ -375,12 +375,12 @@ fn a_gateway_that_is_behind_takes_a_resume_only_if_a_fault_has_ended_its_stream(
             gateway.handle_reply(Duration::ZERO, link, reply);
         }
         let priority = reservation(&mut gateway).map(|(_, it)| it.priority);
-        let expected = if is_orphan == Some(true) {
-            (Some(Priority::Running), vec![])
-        } else {
-            (None, vec![0])
+        let expected = match is_orphan {
+            Some(_) => (Some(Priority::Running), vec![]),
+            None => (None, vec![0]),
         };
-        assert_eq!((priority, told(&mut gateway, Code::Busy)), expected, "{is_orphan:?}");
+        let code = if is_orphan.is_some() { Code::Busy } else { Code::Expired };
+        assert_eq!((priority, told(&mut gateway, code)), expected, "{is_orphan:?}");
     }
 }
 
@@ -403,20 +403,29 @@ fn a_burst_of_long_logs_is_refused_once_it_has_had_a_ticks_time() {
 
 #[test]
 fn a_transcript_counts_as_a_replay_even_if_no_token_is_left_to_send() {
-    let mut gateway = gateway_with_two_workers();
-    // It has a token to go, so the gateway keeps its log.
-    let resume = Chat { max_tokens: LONG_ANSWER_TOKENS + 1, ..chat("long", 1) };
-    let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
-    gateway.give_to_peer(&resume, "decode", (&tokens, None));
-    gateway.handle_request(Duration::ZERO, ClientId(0), resume.clone(), Duration::ZERO);
-    let mut end = Cursor::start(resume.key, resume.body);
-    end.advance(&tokens);
-    for (first, wants_transcript) in [(100, false), (200, true)] {
-        for client in (first..first + 30).map(ClientId) {
-            let chat = Chat { wants_transcript, resume_after: Some(end.id()), ..resume.clone() };
-            gateway.handle_request(Duration::ZERO, client, chat, Duration::ZERO);
+    let starts = |gateway: &mut Lone| {
+        let updates = Vec::from_iter(gateway.poll_updates().filter(|(it, _)| it.0 >= 100));
+        assert!(!updates.iter().any(|it| matches!(it.1, Update::Failed(_))), "one was refused");
+        updates.iter().filter(|it| matches!(it.1, Update::Start(_))).count()
+    };
+    for wants_transcript in [false, true] {
+        let mut gateway = gateway_with_two_workers();
+        // It has a token to go, so the gateway keeps its log.
+        let first =
+            Chat { max_tokens: LONG_ANSWER_TOKENS + 1, wants_transcript, ..chat("long", 1) };
+        let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
+        gateway.give_to_peer(&first, "decode", (&tokens, None));
+        gateway.handle_request(Duration::ZERO, ClientId(0), first.clone(), Duration::ZERO);
+        let mut end = Cursor::start(first.key, first.body);
+        end.advance(&tokens);
+        for client in (100..130).map(ClientId) {
+            let resume = Chat { resume_after: Some(end.id()), ..first.clone() };
+            gateway.handle_request(Duration::ZERO, client, resume, Duration::ZERO);
         }
-        assert_eq!(told(&mut gateway, Code::Busy).is_empty(), !wants_transcript);
+        let at_once = starts(&mut gateway);
+        assert_eq!(at_once < 30, wants_transcript);
+        (1..50).for_each(|it| tick(&mut gateway, Duration::from_millis(20) * it));
+        assert_eq!(at_once + starts(&mut gateway), 30);
     }
 }
 

@@ -3,8 +3,8 @@
 use std::{panic, thread};
 
 use baton_sim::{
-    BIT_FLIP_SEEDS_FROM, CLASS_SEEDS, DISK_SEEDS, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM,
-    HOST_TIER_SEEDS_FROM, Hits, MODEL_SEEDS, REUSE_SEEDS, SAMPLING_SEEDS_FROM,
+    BIT_FLIP_SEEDS_FROM, CLASS_SEEDS, CROWDED_ZONE_SEEDS, DISK_SEEDS, ELASTIC_SEEDS_FROM,
+    GATEWAY_SEEDS_FROM, HOST_TIER_SEEDS_FROM, Hits, MODEL_SEEDS, REUSE_SEEDS, SAMPLING_SEEDS_FROM,
     SLOW_LINK_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM, ZONE_SEEDS_FROM, sweep,
 };
 
@@ -58,9 +58,17 @@ fn seeds_that_once_failed_beside_the_tables_disks_pass() {
         4_000_088_091_954,
         4_000_088_105_996,
     ];
+    let of_begun_answers = [4_000_088_083_732, 4_000_310_001_067, 2_250_000_266];
     let of_the_judge = [3_000_088_002_205, 6_088_000_698, 12_088_064_313, 4_000_088_069_701];
-    for seed in
-        [&of_lookups[..], &of_first_leases, &of_waits, &of_full_disks, &of_the_judge].concat()
+    for seed in [
+        &of_lookups[..],
+        &of_first_leases,
+        &of_waits,
+        &of_full_disks,
+        &of_begun_answers,
+        &of_the_judge,
+    ]
+    .concat()
     {
         let sweep = sweep(seed..seed + 1, 1, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
@@ -127,6 +135,13 @@ fn promises_hold_while_replicas_and_leases_are_lost_whether_the_engine_samples_o
             sweep.hits
         );
     }
+}
+
+#[test]
+fn no_resume_is_refused_when_a_zone_is_lost_beside_a_congested_table_and_slow_parsers() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let sweep = sweep(CROWDED_ZONE_SEEDS.start..CROWDED_ZONE_SEEDS.start + 200, threads, || ());
+    assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 }
 
 #[test]

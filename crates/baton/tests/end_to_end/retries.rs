@@ -81,14 +81,13 @@ fn a_retry_is_refused_as_busy_when_a_new_request_would_be() {
     let rival = first.open(&rival);
     assert_eq!(first.ask(&Chat::new(250, 1)).ending, "busy");
     for gateway in [first, other] {
-        for retry in [chat.resuming(&beginning), chat.clone()] {
-            assert_eq!(gateway.send(&retry).reply().status, 429);
-        }
+        assert_eq!(gateway.send(&chat).reply().status, 429);
     }
 
+    // A resume is no new request.
+    let mut resume = other.open(&chat.resuming(&beginning));
     drop(rival);
-    wait_until_idle(&fleet);
-    let more = other.open(&chat.resuming(&beginning)).read_events(2);
+    let more = resume.read_events(2);
     assert!(chat.expected().starts_with(&(beginning.text + &more.text)));
 }
 

@@ -30,3 +30,22 @@ fn one_with_no_id_needs_no_table_however_many_uploads_its_tenant_has() {
     last.read_exact(&mut status).unwrap();
     assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 200"));
 }
+
+#[test]
+fn a_gateways_own_pause_is_not_held_against_an_upload() {
+    let stage = Stage::on_a_file();
+    let gateway = stage.start("a --threads 1");
+    let address = gateway.ready_api().address.to_string();
+    let body = r#"{"messages": [{"role": "user", "content": "hello"}], "max_tokens": 1}"#;
+    let head = format!("{CHAT_HEAD}Content-Length: {}\r\n\r\n", body.len());
+    let mut upload = connect_and_send(&address, head.as_bytes());
+    sleep(Duration::from_secs(1));
+    gateway.freeze();
+    sleep(Duration::from_secs(11));
+    gateway.thaw();
+    sleep(Duration::from_secs(1));
+    upload.write_all(body.as_bytes()).unwrap();
+    let mut status = [0; 12];
+    upload.read_exact(&mut status).unwrap();
+    assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 200"));
+}

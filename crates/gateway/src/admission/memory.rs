@@ -3,6 +3,7 @@
 use baton_protocol::{Account, Class, PerClass};
 
 use super::accounts::Accounts;
+use crate::Stage;
 
 pub(crate) const MEMORY_BYTES_DEFAULT: usize = 384 << 20;
 
@@ -33,16 +34,22 @@ impl MemoryLimits {
         }
     }
 
+    /// A resume may have the margin in which its answer would have grown, so new requests cannot keep it out.
     pub(super) fn has_room(
         self,
         classes: &PerClass<Accounts>,
         account: Account,
         bytes: usize,
+        stage: Stage,
     ) -> bool {
         let accounts = &classes[account.class];
         let own = accounts.of(account).bytes + bytes;
-        let Self { soft, hard, floor, .. } = self.for_class(account.class);
-        let limit = if own <= accounts.share(account, soft) { hard } else { soft };
+        let Self { soft, hard, floor, growth, .. } = self.for_class(account.class);
+        let limit = match stage {
+            _ if own <= accounts.share(account, soft) => hard,
+            Stage::Begun => soft + growth,
+            Stage::New => soft,
+        };
         bytes_held(classes) + bytes <= limit || own <= accounts.share(account, floor)
     }
 

@@ -25,7 +25,7 @@ pub(crate) use self::logs::LONG_LOG_TOKENS;
 use self::logs::LogWork;
 pub(crate) use self::memory::{MEMORY_BYTES_DEFAULT, MemoryLimits};
 use self::moves::Moves;
-use crate::{ClientId, Error};
+use crate::{ClientId, Error, Stage};
 
 /// The gateway is behind once a token waits this long in it. Admitted requests have no other work that waits,
 /// so whatever is short of CPU shows there.
@@ -65,7 +65,7 @@ struct Charge {
 }
 
 impl Admission {
-    /// Charges the client to its tenant until it is [released](Admission::release). It is to be
+    /// Charges a new client to its tenant until it is [released](Admission::release). It is to be
     /// sent `replayed_tokens` at once, and the gateway's oldest token has waited for `token_delay`.
     pub(crate) fn admit(
         &mut self,
@@ -75,16 +75,47 @@ impl Admission {
         replayed_tokens: usize,
         token_delay: Duration,
     ) -> Result<(), Error> {
-        let bytes = bytes.max(self.client_bytes_min);
         self.reweigh(account);
-        let is_behind = self.is_behind(account, token_delay);
-        if is_behind
-            || !self.limits.has_room(&self.classes, account, bytes)
-            || !self.logs.may_replay(account, replayed_tokens)
-        {
+        if self.is_behind(account, token_delay) || !self.logs.may_replay(account, replayed_tokens) {
             return Err(Error::busy(account.class));
         }
+        self.charge(client, account, bytes, Stage::New)?;
         self.logs.count_replay(account, replayed_tokens);
+        Ok(())
+    }
+
+    /// The same for a resume, which only memory can refuse. It waits for time to [replay](Self::take_replay).
+    pub(crate) fn admit_resume(
+        &mut self,
+        client: ClientId,
+        account: Account,
+        bytes: usize,
+    ) -> Result<(), Error> {
+        self.reweigh(account);
+        self.charge(client, account, bytes, Stage::Begun)
+    }
+
+    /// Whether that client may be sent so many tokens at once.
+    pub(crate) fn take_replay(&mut self, client: ClientId, tokens: usize) -> bool {
+        let Some(&Charge { account, .. }) = self.charges.get(&client) else { return true };
+        let has_time = self.logs.may_replay(account, tokens);
+        if has_time {
+            self.logs.count_replay(account, tokens);
+        }
+        has_time
+    }
+
+    fn charge(
+        &mut self,
+        client: ClientId,
+        account: Account,
+        bytes: usize,
+        stage: Stage,
+    ) -> Result<(), Error> {
+        let bytes = bytes.max(self.client_bytes_min);
+        if !self.limits.has_room(&self.classes, account, bytes, stage) {
+            return Err(Error::busy(account.class));
+        }
         self.asked[account.class].count(account, bytes);
         self.charges.insert(client, Charge { account, bytes, tokens: 0, prepaid_bytes: 0 });
         self.change(account, |usage| {
@@ -101,9 +132,10 @@ impl Admission {
 
     /// The client was admitted before the length of its answer was known. Whether it may hold `bytes`,
     /// which it is then charged.
-    pub(crate) fn readmit(&mut self, client: ClientId, bytes: usize) -> bool {
+    pub(crate) fn readmit(&mut self, client: ClientId, bytes: usize, stage: Stage) -> bool {
         let has_room = self.charges.get(&client).is_none_or(|it| {
-            bytes <= it.bytes || self.limits.has_room(&self.classes, it.account, bytes - it.bytes)
+            bytes <= it.bytes
+                || self.limits.has_room(&self.classes, it.account, bytes - it.bytes, stage)
         });
         if has_room {
             self.recharge(client, bytes);
@@ -247,7 +279,7 @@ impl Admission {
     }
 
     /// Whether this gateway's processor, which open streams use, has no time for another of the tenant's.
-    pub(crate) fn is_behind(&self, account: Account, token_delay: Duration) -> bool {
+    fn is_behind(&self, account: Account, token_delay: Duration) -> bool {
         match account.class {
             Class::Batch => token_delay > BATCH_TOKEN_DELAY_MAX,
             Class::Interactive => {

@@ -38,6 +38,17 @@ fn batch_requests_are_refused_first_whatever_runs_short() {
 }
 
 #[test]
+fn resumes_have_room_beyond_new_requests_and_are_bounded_by_memory() {
+    let (mut admission, mut clients) = (Admission::default(), (0..).map(ClientId));
+    let bytes = 64 << 10;
+    while admission.admit(clients.next().unwrap(), HEAVY, bytes, 0, Duration::ZERO).is_ok() {}
+    let resumes =
+        clients.take(100_000).filter(|&it| admission.admit_resume(it, HEAVY, bytes).is_ok());
+    assert_eq!(resumes.count() * bytes, MEMORY_BYTES_DEFAULT / 16);
+    assert!(admission.admit(ClientId(u64::MAX), BYSTANDER, bytes, 0, Duration::ZERO).is_ok());
+}
+
+#[test]
 fn a_gateway_that_is_behind_shares_its_streams_by_weight() {
     let large = Account { weight: Weight::new(3).unwrap(), ..HEAVY };
     let mut admission = Admission::default();
@@ -179,8 +190,12 @@ mod known_issues {
     fn tenants_that_take_all_the_memory_leave_a_whole_share_for_the_next() {
         let mut admission = Admission::default();
         (0..2).for_each(|_| fill(&mut admission));
-        let has_room =
-            admission.limits.has_room(&admission.classes, BYSTANDER, admission.limits.soft / 3);
+        let has_room = admission.limits.has_room(
+            &admission.classes,
+            BYSTANDER,
+            admission.limits.soft / 3,
+            Stage::New,
+        );
         assert!(has_room, "a tenant under an equal share was refused");
     }
 }

@@ -35,7 +35,7 @@ impl Gateway {
     }
 
     pub(super) fn is_contended(&self, chat: &Chat) -> bool {
-        let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
+        let open = self.request_with(chat.key);
         open.is_some_and(|it| it.body() != chat.body) && !self.ids.has_granted_body(chat.key)
     }
 

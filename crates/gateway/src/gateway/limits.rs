@@ -10,7 +10,8 @@ use rustc_hash::FxHashSet;
 use super::Gateway;
 use super::from_clients::release_hold;
 use crate::quotas::{Claim, Verdict};
-use crate::{Chat, ClientId, Error, TenantTerms, Update};
+use crate::request::Request;
+use crate::{Chat, ClientId, Error, Stage, TenantTerms, Update};
 
 /// A request that has yet to be admitted.
 pub(super) struct Arrival {
@@ -49,7 +50,8 @@ impl Gateway {
         write_delay: Duration,
     ) {
         if self.quotas.limit_of(chat.tenant).is_none()
-            || self.has_begun(&chat)
+            || chat.stage() == Stage::Begun
+            || self.request_with(chat.key).is_some_and(Request::has_begun)
             || self.check_open(now, chat.key).is_err()
         {
             return self.open_request(now, client, chat, write_delay);
@@ -64,16 +66,6 @@ impl Gateway {
         if let Poll::Ready(result) = verdict {
             self.handle_verdict(now, (client, result));
         }
-    }
-
-    /// Whether a client has had some of that answer, or a whole one is under way. A resume that lies
-    /// about it is sent nothing.
-    fn has_begun(&self, chat: &Chat) -> bool {
-        let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
-        chat.resume_after.is_some_and(|it| it.tokens > 0)
-            || chat.terms.is_part_of_resume
-            || open.is_some_and(|it| it.counted_tokens() > 0)
-            || (chat.terms.is_whole && open.is_some_and(|it| !it.log().tokens.is_empty()))
     }
 
     /// Acts on the verdict for a request that has been held back. A limit refuses only new answers.

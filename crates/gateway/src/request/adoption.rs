@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, Detach, Logprobs, ParkedLog, Priority, RESUME_WINDOW};
+use baton_protocol::{AttemptId, Call, Detach, Logprobs, ParkedLog, Priority};
 
 use super::earlier_streams::Parked;
 use super::log::Piece;
@@ -78,7 +78,6 @@ impl Request {
         id: AttemptId,
         log: Option<ParkedLog>,
         goes_on: bool,
-        is_orphan: bool,
     ) {
         let State::Adopting(stream) = self.state else { return };
         if stream.id != id {
@@ -96,10 +95,7 @@ impl Request {
             self.end_standby(context);
             self.enter(context, State::Streaming(Stream { inherited, ..stream }));
         } else {
-            self.end_attempt(context);
-            if is_orphan && rest.finish.is_none() {
-                self.admit_lost_stream(context);
-            }
+            self.miss_stream(context);
         }
     }
 
@@ -119,19 +115,8 @@ impl Request {
     pub(super) fn miss_stream(&mut self, context: &mut Context) {
         self.details.earlier.parked = None;
         self.end_attempt(context);
-        // Otherwise its client hung up long ago, and no fault is to blame.
-        if self.commits.has_another_writer() || self.commits.idle() < RESUME_WINDOW {
-            self.admit_lost_stream(context);
-        }
-    }
-
-    /// A fault has ended the stream that a client is reading or resuming. Workers had admitted that, so it
-    /// goes before new requests, and is not refused.
-    fn admit_lost_stream(&mut self, context: &mut Context) {
-        if self.details.chat.is_resume() || self.answer.has_any_reader_started() {
-            self.admit(context);
+        if self.has_begun() {
             self.details.retries.worker_lost();
-            self.answer.forgo_refusals();
         }
     }
 }

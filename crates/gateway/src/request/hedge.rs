@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{AttemptId, NodeId, Priority};
+use baton_protocol::{AttemptId, NodeId};
 
 use super::earlier_streams::Parked;
 use super::{Context, Request, State};
@@ -35,7 +35,7 @@ impl Request {
 
     pub(crate) fn handle_links_lost(&mut self, context: &mut Context, lost: &BTreeSet<NodeId>) {
         let mut streams = self.details.earlier.standby.into_iter().chain(self.state.stream());
-        if streams.any(|it| lost.contains(&it.decode.node)) && self.priority == Priority::Running {
+        if streams.any(|it| lost.contains(&it.decode.node)) && self.has_begun() {
             self.details.earlier.parked = Some(Parked::Own);
             self.details.retries.worker_lost();
         }

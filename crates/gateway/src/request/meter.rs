@@ -3,8 +3,8 @@
 use baton_protocol::{Tenant, Weight};
 
 use super::{Context, Request, State};
+use crate::Chat;
 use crate::quotas::{Claim, Delivery};
-use crate::{Chat, Update};
 
 /// Only the request of a tenant with a limit has one.
 pub(super) struct Meter {
@@ -25,6 +25,10 @@ impl Meter {
         Some(Box::new(Self { claim, counted: 0, has_new_reader: false, is_paused: false }))
     }
 
+    pub(super) fn note_new_reader(&mut self) {
+        self.has_new_reader = true;
+    }
+
     /// Another connection has been sent so many tokens, which counted then.
     pub(super) fn skip(&mut self, tokens: u32) {
         self.counted = self.counted.max(tokens);
@@ -32,10 +36,6 @@ impl Meter {
 }
 
 impl Request {
-    pub(crate) fn counted_tokens(&self) -> u32 {
-        self.meter.as_ref().map_or(0, |it| it.counted)
-    }
-
     pub(crate) fn tenant(&self) -> Tenant {
         self.details.chat.tenant
     }
@@ -56,14 +56,12 @@ impl Request {
     /// counts as one.
     pub(super) fn deliver_within_limit(&mut self, context: &mut Context, length: usize) {
         let Self { meter: Some(meter), answer, details, .. } = self else { return };
-        let (claim, readers) = (&meter.claim, answer.places().len());
+        let claim = &meter.claim;
         meter.is_paused = false;
-        answer.start_newcomers(context, length);
         // A reader's place has been checked against the log, so its client has had those tokens.
         let Some(furthest) = answer.places().max() else { return };
         let skipped = details.chat.resume_after.map_or(0, |it| it.tokens.min(furthest));
         meter.counted = meter.counted.max(if claim.whole.is_some() { skipped } else { furthest });
-        meter.has_new_reader |= answer.places().len() > readers;
         let made = answer.log.tokens.len();
         let delivery = Delivery {
             answer: answer.beginning.as_ref().map(|it| it.name),
@@ -76,10 +74,6 @@ impl Request {
         meter.counted += grant.tokens;
         meter.has_new_reader &= grant.tokens == 0;
         meter.is_paused = grant.is_paused;
-        if grant.tokens == 0 && delivery.ready > 0 && claim.whole.is_none() {
-            let started = answer.clients().take(answer.places().len()).skip(readers);
-            context.updates.extend(started.map(|it| (it, Update::Paused)));
-        }
         let counted = meter.counted as usize;
         answer.deliver(context, if counted < made { counted.min(length) } else { length });
     }

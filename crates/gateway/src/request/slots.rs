@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use baton_ids::Client;
-use baton_protocol::{AttemptId, Priority, RequestKey};
+use baton_protocol::{AttemptId, RequestKey};
 use baton_runtime::{prefetch, prefetch_line};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::Request;
+use crate::Stage;
 use crate::admission::CLIENTS_MAX;
 use crate::models::ModelId;
 
@@ -29,11 +30,11 @@ impl Slot {
     }
 }
 
-/// The order in which waiting requests are reviewed, and so get a tick's moves. Admitted ones come first.
+/// The order in which waiting requests are reviewed, and so get a tick's moves. Begun ones come first.
 /// Each try sends a request to the back, so those that fit nowhere cannot keep out those that do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Turn {
-    is_new: bool,
+    stage: Stage,
     last_try: u64,
 }
 
@@ -59,8 +60,7 @@ impl Requests {
     pub(crate) fn file(&mut self, slot: Slot) -> Option<Request> {
         let request = self.slots.get_mut(slot.0 as usize)?;
         let (key, has_readers) = (request.key(), request.has_readers());
-        let turn =
-            Turn { is_new: request.priority == Priority::New, last_try: request.details.last_try };
+        let turn = Turn { stage: request.stage, last_try: request.details.last_try };
         let turn = (has_readers && !request.is_settled()).then_some(turn);
         let before = std::mem::replace(&mut request.details.filed_as, turn);
         if before != turn {

@@ -4,12 +4,14 @@
 
 use std::time::Duration;
 
-use baton_protocol::{FirstTokenLimit, Priority, QUEUE_WAIT_MAX};
+use baton_protocol::{FirstTokenLimit, QUEUE_WAIT_MAX};
 
+use super::answer::Newcomer;
 use super::deadlines::{FIRST_TOKEN_LIMIT, REFUSE_AFTER};
 use super::earlier_streams::Parked;
+use super::stage::{Deadline, Reason, Shortage};
 use super::{Context, Fill, Request, State, Transfer};
-use crate::{Error, LinkId};
+use crate::LinkId;
 
 /// Silence after a call, and after the last page was staged. Both double with every fault in a row.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
@@ -114,7 +116,7 @@ impl Request {
     /// A new request is held to stricter terms while the fleet is overloaded, unless its tenant is
     /// under its share.
     pub(super) fn is_shedding(&self, context: &Context) -> bool {
-        self.priority == Priority::New
+        !self.has_begun()
             && context.router.overload[self.class].sheds(self.answer.position())
             && context.admission.asks_for_its_share(self.details.chat.account())
     }
@@ -149,7 +151,7 @@ impl Request {
         due_in.min(due_at.saturating_sub(context.awake))
     }
 
-    /// A client is told busy while that is still prompt, unless its first token is on its way. If that
+    /// A new client is told busy while that is still prompt, unless its first token is on its way. If that
     /// then fails to come, it is told so too, and does not wait for the fault to heal.
     fn limit_first_tokens(&mut self, context: &mut Context) {
         let retries = &self.details.retries;
@@ -164,7 +166,7 @@ impl Request {
             }
             State::Filling(_, Fill::Accepted | Fill::Staged) => faults == 0 || is_progressing,
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
-            // Only its decode's answer, or its silence, will show whether a fault ended that stream.
+            // Its decode may still have the stream.
             State::Adopting(_) => true,
             State::Queued if self.details.earlier.parked == Some(Parked::Hinted) => true,
             _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
@@ -176,27 +178,24 @@ impl Request {
         let is_excused = waits_for_table && retries.excused_token_at().is_some_and(is_committing);
         let gives_way = self.is_refused_when_late(context);
         let may_run_on = (self.may_overrun(context) && is_progressing && !gives_way) || is_excused;
-        let (now, limit) =
-            (context.awake, self.details.deadlines.first_token_limit(context.objective));
-        let late = match waits_for_table {
-            true => Error::UNCOMMITTED,
-            false if gives_way && is_progressing => Error::busy(self.class),
-            false => Error::NO_FIRST_TOKEN,
-        };
-        let (mut is_refused, mut is_late) = (false, false);
-        self.answer.fail(context, |newcomer| {
-            let newcomer = newcomer.filter(|it| now - it.since > REFUSE_AFTER)?;
-            if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
-                is_refused = true;
-                return Some(if faults > 0 { Error::STALLED } else { Error::busy(self.class) });
-            }
-            let error = (now - newcomer.since > limit && !may_run_on).then(|| late.clone());
-            is_late |= error.is_some();
-            error
-        });
-        if is_refused {
+        let refused_before = context.awake.saturating_sub(REFUSE_AFTER);
+        let is_due =
+            |it: &Newcomer| it.since < refused_before && it.deadline == Some(Deadline::Refusal);
+        let shortage = if faults > 0 { Shortage::Transfers } else { Shortage::Room };
+        if !is_on_its_way
+            && self.end(context, Reason::NotNow(shortage), |it| it.is_some_and(is_due))
+        {
             context.router.overload[self.class].count(self.answer.position(), false);
-        } else if is_late && !waits_for_table {
+        }
+        self.answer.pass_refusals(refused_before);
+
+        let limit = self.details.deadlines.first_token_limit(context.objective);
+        let shortage = match waits_for_table {
+            true => Shortage::Commits,
+            false if gives_way && is_progressing => Shortage::Room,
+            false => Shortage::Time,
+        };
+        if !may_run_on && self.refuse_after(context, limit, shortage) && !waits_for_table {
             context.router.overload[self.class].count_unserved();
         }
     }
@@ -238,7 +237,7 @@ impl Request {
     fn may_wait(&self, context: &Context) -> bool {
         let own_pages = self.details.placement.pages_missing(self.answer.position());
         let has_room = |it: Transfer| !context.router.is_short_of_pages(it.route.decode, own_pages);
-        self.priority == Priority::New
+        !self.has_begun()
             && !self.class.is_batch()
             && self.details.retries.prompt_tries_left(false) <= 1
             && !context.router.overload[self.class].has_refused_more_than_a_burst()
@@ -259,7 +258,7 @@ impl Request {
     /// A full pool soon has room, and to compute a long prefix again holds up many other prompts. But
     /// the request's last try is kept for another worker.
     pub(super) fn waits_for_cache(&self, context: &Context) -> bool {
-        self.priority == Priority::New
+        !self.has_begun()
             && self.details.retries.prompt_tries_left(false) > 1
             && self.waited(context) < self.cache_wait(context)
     }

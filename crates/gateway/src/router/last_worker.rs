@@ -1,17 +1,17 @@
 //! A model's last worker does both stages of a request, if it is elastic. So does the last with the weights
-//! that began an answer, for that answer alone: no other could go on with it.
+//! that began an answer and a pool that can hold it, for that answer alone: no other could go on with it.
 //!
 //! The sequence's last page still crosses under a ticket, from its sender to its own NIC, so its pool must
 //! hold that one twice. The stream shares the others with its prompt.
 
 use std::time::Duration;
 
-use baton_protocol::{AdapterDigest, EngineDigest, Priority};
+use baton_protocol::Priority;
 use rustc_hash::FxHashSet;
 
 use super::choice::Choice;
 use super::worker::{Worker, WorkerLink};
-use super::{NoRoute, Route, Router};
+use super::{Demand, NoRoute, Route, Router};
 use crate::LinkId;
 use crate::links::{Link, Links};
 
@@ -28,13 +28,14 @@ impl Router {
         }
     }
 
-    /// At that time, for an answer that `engine` began, or else for a new one. An adapter has a last worker of its own.
+    /// At that time, for that demand or else for any new request. An adapter has a last worker of its own.
     pub(super) fn last_worker(
         &self,
         at: Duration,
-        engine: Option<EngineDigest>,
-        adapter: Option<AdapterDigest>,
+        demand: Option<&Demand>,
     ) -> Option<&Link<Worker>> {
+        let (engine, adapter) = demand.map_or((None, None), |it| (it.engine, it.adapter));
+        let tokens = demand.filter(|_| engine.is_some()).map_or(0, |it| it.tokens_max as u64);
         let is_lost = |it: &Link<Worker>| {
             it.is_draining || it.is_silent || it.node.is_lost_from.is_some_and(|from| from <= at)
         };
@@ -42,6 +43,7 @@ impl Router {
             .links
             .iter()
             .filter(|it| !is_lost(it) && (engine.is_none() || it.node.engine == engine))
+            .filter(|it| it.node.pool_tokens.is_none_or(|it| it >= tokens))
             .filter(|it| it.node.info.as_ref().is_none_or(|it| it.has_adapter(adapter)));
         let last = left.next().filter(|it| it.is_answering() && left.next().is_none())?;
         let is_wanted =

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use baton_cluster::links::PAUSE_MIN;
-use baton_runtime::Trouble;
+use baton_runtime::{PAUSE_MIN, Trouble};
 
 /// A replica that restarts, or a link that is dialled again, is back sooner.
 const TROUBLE_AFTER: Duration = Duration::from_secs(3);

@@ -84,10 +84,7 @@ impl ShardClient {
             }
             Question::Open(_) => return self.give_up(now, wait, Error::TableSilent),
         }
-        let error = match wait.question {
-            Question::Open(_) => self.lateness(now),
-            Question::Cancel(..) => wait.error,
-        };
+        let error = wait.error;
         match () {
             () if now >= wait.deadline() => self.give_up(now, wait, error),
             () if wait.ask_at.is_some_and(|at| at <= now) => self.ask(now, id, wait),

@@ -78,8 +78,9 @@ impl ShardClient {
             // Its first lease may come within the wait.
             None if !self.is_ready() => Ok(()),
             None if self.is_answering(now) && !is_surplus() => Ok(()),
-            None if self.is_in_reach(now) && !opening.is_resume => Err(Error::TableBusy),
-            None => Err(self.lateness(now)),
+            None if !self.is_in_reach(now) => Err(Error::TableSilent),
+            None if opening.is_resume => Ok(()),
+            None => Err(Error::TableBusy),
         }
     }
 

@@ -118,8 +118,6 @@ pub enum Error {
     TableSilent,
     #[strum(to_string = "The ID table is busy. Try again later.")]
     TableBusy,
-    #[strum(to_string = "The ID table has not opened this request's ID in time. Try again later.")]
-    TableSlow,
     #[strum(
         to_string = "The ID table is new, and refuses request IDs for its first minute. Send the request \
          without an ID, or have an operator run `baton ids confirm --none-lost`."

@@ -4,8 +4,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-/// A longer gap between two calls means that this process was paused.
-const PAUSE_MIN: Duration = Duration::from_millis(200);
+use baton_runtime::PAUSE_MIN;
 
 /// A gateway that has run for so long has read what came while it was paused, unless it is short of CPU.
 const CATCHING_UP: Duration = Duration::from_millis(800);

@@ -143,11 +143,6 @@ impl ShardClient {
         })
     }
 
-    /// Why a request is refused that can wait no longer.
-    pub(super) fn lateness(&self, now: Duration) -> Error {
-        if self.is_in_reach(now) { Error::TableSlow } else { Error::TableSilent }
-    }
-
     fn hindrance(
         &self,
         now: Duration,

@@ -1,7 +1,8 @@
 //! The questions that wait for room among a gateway's commands to the table.
 //!
 //! They have no number yet, so anything may overtake them, and one whose wait ends costs the table
-//! nothing. Tenants take turns. Each one's newest goes first, since that can still be in time.
+//! nothing. Tenants take turns. Each one's newest goes first, since that can still be in time. Resumes have no
+//! deadline, and go in order of age.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -52,7 +53,8 @@ impl Turns {
         let later = queues.range((served_last.map_or(Unbounded, Excluded), Unbounded));
         let tenant = later.chain(&*queues).map(|(&it, _)| it).find(|&it| has_room(it))?;
         *served_last = Some(tenant);
-        let id = queues.get_mut(&tenant)?.pop_back();
+        let queue = queues.get_mut(&tenant)?;
+        let id = if lane == Lane::Resumes { queue.pop_front() } else { queue.pop_back() };
         if queues[&tenant].is_empty() {
             queues.remove(&tenant);
         }

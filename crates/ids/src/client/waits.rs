@@ -15,9 +15,6 @@ pub(super) const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
 /// From then on, it sees this often whether the table is still in reach.
 const REACH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// How long it waits for a table that is in reach. Its first token is due within 5 s.
-const SLOW_OPEN_WAIT_MAX: Duration = Duration::from_secs(4);
-
 /// An open that has waited for this long asks whether its ID is cancelled. If the table goes out of reach
 /// before it has answered that, the refusal still comes within a cancel's 200 ms.
 const LOOK_UP_AFTER: Duration = Duration::from_millis(60);
@@ -94,7 +91,8 @@ impl Wait {
                     + HOLDER_WAIT_MAX.min(HOLDER_WAIT_MIN + self.answered_after.unwrap_or_default())
             }
             (Question::Cancel(..), _) => self.since + CANCEL_WAIT_MAX,
-            (Question::Open(_), _) => self.since + SLOW_OPEN_WAIT_MAX,
+            // While the table is in reach, only its request's own deadline ends it.
+            (Question::Open(_), _) => Duration::MAX,
         }
     }
 

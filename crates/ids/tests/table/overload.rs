@@ -61,7 +61,7 @@ fn a_resume_is_never_busy_though_its_gateway_has_too_many_commands_waiting() {
     (0..1 << 16).for_each(|_| client.note_delivered(now, id("a").key, StreamId(0), 1));
     assert_eq!(client.open(now, id("new"), with(BODY)), Err(Error::TableBusy));
     let resume = Opening { is_resume: true, ..with(BODY) };
-    assert_eq!(client.open(now, id("begun"), resume), Err(Error::TableSlow));
+    assert_eq!(client.open(now, id("begun"), resume), Ok(()));
 }
 
 #[test]

@@ -152,23 +152,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn choices_that_are_paused_have_their_status_and_only_their_tokens_wait_for_a_name() {
+    async fn choices_that_have_started_have_their_status_before_any_token() {
         let (meter, _log, _file) = meter(2);
         let (feed, mut answer) = Feed::with_choices(2, Some(meter), WriteFence::default()).await;
-        let start = |client| {
-            feed.gateway.tell(
-                client,
-                Update::Start(Cursor::start(RequestKey([1; 16]), BodyDigest([2; 16]))),
-            );
-            feed.gateway.tell(client, Update::Tokens(smallvec![TokenId(0)]));
-        };
-        feed.gateway.tell(ClientId(0), Update::Paused);
-        start(ClientId(1));
+        let start = || Update::Start(Cursor::start(RequestKey([1; 16]), BodyDigest([2; 16])));
+        feed.gateway.tell(ClientId(1), start());
+        assert!(timeout(Duration::from_millis(50), answer.status()).await.is_err());
+        feed.gateway.tell(ClientId(0), start());
         timeout(Duration::from_secs(10), answer.status()).await.expect("it has no status").unwrap();
-        let mut ready = poll_fn(|context| answer.poll_ready(context));
-        assert!(timeout(Duration::from_millis(50), &mut ready).await.is_err());
-        start(ClientId(0));
-        timeout(Duration::from_secs(10), ready).await.unwrap();
     }
 
     #[tokio::test]

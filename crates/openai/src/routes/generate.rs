@@ -100,7 +100,7 @@ impl Api {
             return error;
         }
         let keys = vec![RequestKey::new(head.tenant, id)];
-        let lookup = self.gateway.find_cancelled(keys, head.read_at.elapsed());
+        let lookup = self.gateway.find_cancelled(keys, head.waited());
         // Hyper would ask for the body with a `100 Continue`, and holds none of it meanwhile.
         let cancelled = if head.is_multiplexed {
             body::discard_during(body, lookup).await
@@ -143,7 +143,7 @@ impl Api {
         let whole_id @ Id { key, unlogged, .. } = Id::new(tenant, id);
         let mut early = None;
         let parsed = match head.kept_prompt.take() {
-            Some(kept) => Parsed { waited: head.read_at.elapsed(), ..*kept },
+            Some(kept) => Parsed { waited: head.waited(), ..*kept },
             None => {
                 let parsed = self.read(head, whole_id, body, connection, &mut early).await?;
                 head.kept_prompt = head.has_new_id.then(|| Box::new(parsed.clone()));

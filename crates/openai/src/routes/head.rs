@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_gateway::shell::traces::Parent;
-use baton_gateway::{Error, Terms};
+use baton_gateway::{Error, Stage, Terms};
 use baton_protocol::{LocalTime, Tenant};
-use baton_runtime::Mutex;
+use baton_runtime::{Mutex, awake_now};
 use bytes::Bytes;
 use http::Version;
 use http::request::Parts;
@@ -33,7 +33,7 @@ pub(super) struct Generate {
     pub(super) has_new_id: bool,
     pub(super) announced_bytes: usize,
     pub(super) arrived: Instant,
-    /// When its body had been read, or was refused.
+    /// When its body had been read, or was refused, by [`awake_now`].
     pub(super) read_at: Instant,
     pub(super) allowed: Option<Duration>,
     pub(super) resume_after: Option<Places>,
@@ -63,15 +63,24 @@ impl Generate {
         self.allowed.map(|allowed| allowed.saturating_sub(self.arrived.elapsed()))
     }
 
+    /// Since its body was read. This process's own pauses do not count.
+    pub(super) fn waited(&self) -> Duration {
+        awake_now() - self.read_at
+    }
+
     /// How many tokens of each choice its client has had.
     pub(super) fn skipped(&self, choices: usize) -> SmallVec<[u32; 1]> {
         let place = |choice: usize| *self.resume_after.as_ref()?.0.get(choice)?;
         (0..choices).map(|choice| place(choice).map_or(0, |it| it.id.tokens)).collect()
     }
 
+    /// By its client's word, which the ID table checks once its body has been parsed.
+    pub(super) fn stage(&self) -> Stage {
+        if self.resume_after.is_some() { Stage::Begun } else { Stage::New }
+    }
+
     pub(super) fn party(&self) -> Party {
-        let account = self.terms.account_of(self.tenant);
-        if self.resume_after.is_some() { Party::Resumes(account) } else { Party::New(account) }
+        Party::Requests(self.terms.account_of(self.tenant), self.stage())
     }
 
     pub(super) fn line(&self) -> Line {
@@ -83,7 +92,7 @@ impl Generate {
     }
 
     pub(super) fn wait_limit(&self) -> WaitLimit {
-        self.party().wait_limit(self.read_at.elapsed())
+        self.party().wait_limit()
     }
 
     pub(super) fn of(
@@ -105,7 +114,7 @@ impl Generate {
             has_new_id: id.is_none(),
             announced_bytes: headers::content_length(&head.headers).unwrap_or(0),
             arrived,
-            read_at: arrived,
+            read_at: awake_now(),
             allowed: headers::allowed_time(&head.headers)?,
             resume_after: headers::last_event_id(&head.headers)?,
             parent: headers::trace_parent(&head.headers),
@@ -141,7 +150,7 @@ mod tests {
         };
         let account = Terms::default().account_of(tenant);
         let event = Cursor::start(RequestKey([2; 16]), BodyDigest([3; 16])).id();
-        assert!(party("") == Party::New(account));
-        assert!(party(&event.to_string()) == Party::Resumes(account));
+        assert!(party("") == Party::Requests(account, Stage::New));
+        assert!(party(&event.to_string()) == Party::Requests(account, Stage::Begun));
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::Error;
 use baton_gateway::shell::{Dispatcher, Subscription};
+use baton_gateway::{Error, Stage};
 use baton_protocol::Tenant;
 use baton_protocol::table::Id;
 use tokio::runtime::Handle;
@@ -37,11 +37,11 @@ impl Listener {
     pub(super) fn new(
         gateway: &Arc<Dispatcher>,
         (id, has_new_id): (Id, bool),
-        is_resume: bool,
+        stage: Stage,
         memory: &Memory,
     ) -> Result<Self, Error> {
         let lease = memory.lease(Some(id.tenant), LISTENER_BYTES)?;
-        Ok(Self(Some((gateway.listen(id, has_new_id, is_resume), lease))))
+        Ok(Self(Some((gateway.listen(id, has_new_id, stage), lease))))
     }
 
     pub(super) async fn failure(&mut self) -> Error {

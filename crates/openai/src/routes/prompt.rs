@@ -7,8 +7,9 @@ use std::time::Duration;
 use baton_gateway::{Code, Error};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, RequestKey};
+use baton_runtime::awake_now;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Api;
 use super::head::Generate;
@@ -34,13 +35,13 @@ impl Api {
         early: &mut Option<Listener>,
     ) -> Result<Parsed, Error> {
         let (has_new_id, time_left) = (head.has_new_id, head.time_left());
-        let (is_resume, is_read) = (head.resume_after.is_some(), Notify::new());
+        let (stage, is_read) = (head.stage(), Notify::new());
         let parse = async {
             let read = match head.kept_body.take() {
                 Some(kept) => Ok(kept),
                 None => {
                     let read = self.read_body(head, body, connection).await;
-                    head.read_at = Instant::now();
+                    head.read_at = awake_now();
                     // Refusals that wait their turn would fill the account that every new request needs.
                     head.serving.take_if(|_| read.as_ref().is_err_and(|it| it.code == Code::Busy));
                     read
@@ -51,7 +52,7 @@ impl Api {
                 Ok((bytes, lease)) => self.parse(head, id.key, bytes, lease).await,
                 Err(error) => Err(error),
             };
-            Ok(Parsed { waited: head.read_at.elapsed(), ..parsed? })
+            Ok(Parsed { waited: head.waited(), ..parsed? })
         };
         let cancelled = async {
             sleep(CANCELS_UNHEARD_MAX).await;
@@ -60,7 +61,7 @@ impl Api {
                 () = is_read.notified() => {}
                 () = Listener::wait_for_turn(id.tenant) => {}
             }
-            match Listener::new(&self.gateway, (id, has_new_id), is_resume, connection.memory()) {
+            match Listener::new(&self.gateway, (id, has_new_id), stage, connection.memory()) {
                 Ok(listener) => early.insert(listener).failure().await,
                 Err(error) => error,
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_gateway::{Chat, Error, Prompt};
+use baton_gateway::{Chat, Error, Prompt, Stage};
 use baton_protocol::Tenant;
 use baton_usage::{Request, UsageLog};
 
@@ -14,10 +14,9 @@ use crate::dialect::Ask;
 impl Api {
     /// Refuses a request whose lines the log has no room for.
     pub(super) fn check_usage_log(&self, head: &Generate) -> Result<(), Error> {
-        let is_full = if head.resume_after.is_some() {
-            UsageLog::is_full_for_resumes
-        } else {
-            UsageLog::is_full
+        let is_full = match head.stage() {
+            Stage::Begun => UsageLog::is_full_for_resumes,
+            Stage::New => UsageLog::is_full,
         };
         if self.usage_log.as_ref().is_some_and(is_full) {
             Err(Error::USAGE_LOG_FULL)

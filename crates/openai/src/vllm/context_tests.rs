@@ -57,7 +57,7 @@ async fn a_limit_is_held_against_the_context_that_vllm_has_now() {
         context.store(tokens, Ordering::Relaxed);
         let body = &json!({"prompt": "Hi", "max_tokens": limit}).to_string().into_bytes();
         let mut draft = vllm.draft(&model, COMPLETIONS, body).unwrap();
-        let wait = WaitLimit { time: Duration::from_secs(60), error: Error::BUSY };
+        let wait = WaitLimit::For(Duration::from_secs(60), Default::default());
         let digest = BodyDigest::of(COMPLETIONS, body);
         let rendered = vllm.render(Tenant([0; 16]), wait, digest, &mut draft).await.unwrap();
         let asked = vllm.ask((model.clone(), Tenant([0; 16])), DIALECTS[1], body, draft, &rendered);

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use baton_gateway::{Code, Error, Suspects};
 use baton_protocol::{BodyDigest, CONTEXT_TOKENS_MAX, Suspect, Tenant};
-use baton_runtime::Mutex;
 use baton_runtime::client::Server;
+use baton_runtime::{Mutex, awake_now, awake_timeout};
 use bytes::Bytes;
 use http::StatusCode;
 use serde_json::Value;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::allowed::TOKENIZERS;
 use super::fields::{self, Draft};
@@ -30,6 +30,9 @@ const RENDERS_PER_QUEUE_MAX: usize = 4;
 /// Leaves time to say `busy` within 2 s.
 const RENDER_WAIT_MAX: Duration = Duration::from_millis(1500);
 const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// A resume asks again for this long, as its stream would have waited for a worker.
+const RESUME_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A server that has taken this long is no longer waited for alone: the next is asked too.
 pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(400);
@@ -114,6 +117,26 @@ impl Renderers {
     pub(super) async fn render(
         &self,
         tenant: Tenant,
+        limit: WaitLimit,
+        body: BodyDigest,
+        draft: &mut Draft,
+    ) -> Result<Bytes, Error> {
+        let mut failed_at = None;
+        loop {
+            let rendered = self.render_once(tenant, limit, body, draft).await;
+            let may_pass =
+                rendered.as_ref().is_err_and(|it| [NO_ANSWER, DIED, Error::BUSY].contains(it));
+            let has_failed_for = awake_now() - *failed_at.get_or_insert_with(awake_now);
+            if !may_pass || !matches!(limit, WaitLimit::None) || has_failed_for > RESUME_PATIENCE {
+                return rendered.map_err(|error| draft.route.renamed(error));
+            }
+            sleep(HEDGE_AFTER).await;
+        }
+    }
+
+    async fn render_once(
+        &self,
+        tenant: Tenant,
         mut limit: WaitLimit,
         body: BodyDigest,
         draft: &mut Draft,
@@ -121,7 +144,9 @@ impl Renderers {
         let queue = &self.queues[usize::from(tenant.0[0])];
         let more = TIME_PER_KIB * (draft.request.len() >> 10) as u32
             + TIME_PER_IMAGE * draft.images.count as u32;
-        limit.time = limit.time.max(RENDER_WAIT_MAX + more);
+        if let WaitLimit::For(time, _) = &mut limit {
+            *time = (*time).max(RENDER_WAIT_MAX + more);
+        }
         let weight = draft.weight.clamp(1, RENDERS_PER_QUEUE_MAX) as u32;
         let render = async {
             let _permits = (queue.acquire_many(weight).await, self.renders.acquire().await);
@@ -133,7 +158,9 @@ impl Renderers {
             let time = draft.render_at.map(|it| format!("&time={}", it.0)).unwrap_or_default();
             let path = format!("{}{step}?{query}{time}", draft.rendered_as);
             let request = Bytes::from(std::mem::take(&mut draft.request));
-            self.post(&path, |context_tokens| draft.fitted(&request, context_tokens)).await
+            let posted = self.post(&path, |tokens| draft.fitted(&request, tokens)).await;
+            // A resume may send it again.
+            posted.inspect_err(|_| draft.request = request.into())
         };
         let rendered = limit.apply(render).await.flatten();
         if rendered == Err(DIED) {
@@ -142,7 +169,7 @@ impl Renderers {
         } else if rendered.is_ok() {
             self.suspects.lock().clear(tenant, body);
         }
-        rendered.map_err(|error| draft.route.renamed(error))
+        rendered
     }
 
     /// `json` makes the body for a server with that context.
@@ -190,7 +217,7 @@ impl Renderers {
             let found = find(&servers, &self.prefix, |server| self.ask_last(server)).await;
             let (server, probe) = found.map_err(|_| NO_ANSWER)?;
             let json = json(self.read_probe(&probe));
-            let answer = timeout(CALL_WAIT_MAX, server.call(path, Some(json))).await;
+            let answer = awake_timeout(CALL_WAIT_MAX, server.call(path, Some(json))).await;
             match answer.map_err(|_| NO_ANSWER)? {
                 Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => {}
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
@@ -273,7 +300,7 @@ mod tests {
 
     use super::*;
 
-    const LIMIT: WaitLimit = WaitLimit { time: Duration::ZERO, error: Error::BUSY };
+    const LIMIT: WaitLimit = WaitLimit::For(Duration::ZERO, baton_protocol::Class::Interactive);
     use crate::vllm::Vllm;
     use crate::vllm::allowed::CHAT;
 
@@ -351,6 +378,18 @@ mod tests {
         let render = vllm.render(Tenant([0; 16]), LIMIT, BodyDigest::of(CHAT, &body), &mut draft);
         assert_eq!(render.await, Err(Error::BUSY));
         assert!(!draft.request.is_empty(), "it was sent");
+    }
+
+    #[tokio::test]
+    async fn a_resume_outlasts_a_renderers_death() {
+        let mut statuses = [None, Some(200)].into_iter();
+        let vllm = Vllm::meet(vec![renderer(move || statuses.next()?).await]).await.unwrap();
+        let body =
+            json!({"messages": [{"role": "user", "content": "hi"}]}).to_string().into_bytes();
+        let mut draft = Draft::of(CHAT, &body, vllm.template.renderer()).unwrap();
+        let digest = BodyDigest::of(CHAT, &body);
+        let render = vllm.renderers.render(Tenant([0; 16]), WaitLimit::None, digest, &mut draft);
+        assert_eq!(render.await.map(drop), Ok(()));
     }
 
     #[tokio::test]

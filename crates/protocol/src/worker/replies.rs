@@ -122,7 +122,7 @@ pub enum Reply {
         log: Option<ParkedLog>,
         #[n(2)]
         goes_on: bool,
-        /// The stream has stopped because its gateway was lost.
+        /// The stream has stopped because its gateway was lost. Only gateways of 0.2.0 read this.
         #[n(3)]
         is_orphan: bool,
     },

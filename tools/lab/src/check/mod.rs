@@ -6,7 +6,7 @@
 //! | P2 | A cancel or timeout reaches the client within 200 ms. |
 //! | P3 | Within 60 s after faults heal, every quarantined page is back. |
 //! | P4 | A stream arrives in order, with no gaps or duplicates, across retries too. |
-//! | P5 | At p99, busy comes within 2 s and an admitted request's first token within 5 s, on a retry too. |
+//! | P5 | At p99, busy comes within 2 s and an admitted request's first token within 5 s, on a retry too. So does a resume's 200. |
 //!
 //! A [`Checker`] counts what each record shows, and `verdict.rs` says which counts break a promise.
 
@@ -194,7 +194,9 @@ impl Checker {
     fn is_slow_to_answer(&mut self, record: &Record) -> bool {
         let mut slow = false;
         for connection in &record.connections {
-            let begun = connection.first_token;
+            // A resume has its 200, and then waits for a token as its stream would have.
+            let resumed = connection.accepted.filter(|_| connection.resumed_at > 0);
+            let begun = resumed.or(connection.first_token);
             let answered = begun.unwrap_or(connection.ended);
             let (wait, gateways) = (connection.sent..answered, [connection.gateway; 2]);
             if self.is_excused(connection.gateway, connection.sent, answered) {

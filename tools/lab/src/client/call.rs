@@ -168,7 +168,10 @@ impl Call<'_> {
             reader.borrow_mut().note_unlogged();
         }
         let outcome = match head.status {
-            StatusCode::OK => self.read(&mut body, reader).await,
+            StatusCode::OK => {
+                reader.borrow_mut().note_accepted(self.client.now());
+                self.read(&mut body, reader).await
+            }
             _ => refusal(head.status, &body.whole().await),
         };
         if matches!(outcome, Outcome::Finished(_) | Outcome::Error(_)) {

@@ -56,6 +56,10 @@ impl Reader {
         ControlFlow::Continue(())
     }
 
+    pub fn note_accepted(&mut self, now: Duration) {
+        self.answer.recorder.borrow_mut().accept(self.answer.id, now);
+    }
+
     pub fn note_unlogged(&mut self) {
         self.answer.recorder.borrow_mut().unlogged(self.answer.id);
     }

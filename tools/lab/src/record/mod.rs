@@ -46,6 +46,9 @@ pub struct Connection {
     pub sent: Duration,
     /// How much of the answer the client had before this connection.
     pub resumed_at: u32,
+    /// When its status came, if that was 200.
+    #[serde(default)]
+    pub accepted: Option<Duration>,
     pub tokens: u32,
     pub first_token: Option<Duration>,
     pub last_token: Duration,
@@ -174,7 +177,7 @@ impl Record {
         let has_failed = |connection: &&Connection| match connection.outcome {
             Outcome::Open | Outcome::Finished(_) | Outcome::Closed => false,
             Outcome::Broken => !self.hung_up && !is_resumed(connection),
-            Outcome::Error(ErrorCode::Busy) => connection.tokens > 0,
+            Outcome::Error(ErrorCode::Busy) => connection.position() > 0,
             Outcome::Error(ErrorCode::Timeout) => self.conduct.timeout.is_none(),
             Outcome::Error(ErrorCode::Cancelled) => self.cancel.is_none(),
             Outcome::Error(_) | Outcome::Malformed => true,

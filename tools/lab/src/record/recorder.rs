@@ -133,6 +133,10 @@ impl Recorder {
         &self.connections[id.0].0
     }
 
+    pub fn accept(&mut self, id: ConnectionId, now: Duration) {
+        self.connections[id.0].0.accepted = Some(now);
+    }
+
     pub fn unlogged(&mut self, id: ConnectionId) {
         self.connections[id.0].0.is_unlogged = true;
     }

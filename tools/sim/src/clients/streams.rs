@@ -3,9 +3,10 @@
 use std::mem;
 use std::time::Duration;
 
-use baton_gateway::{Chat, ClientId};
+use baton_gateway::{Chat, ClientId, Stage};
 use baton_lab::record::{ErrorCode, Outcome};
 use baton_model::TokenId;
+use baton_protocol::Tenant;
 use baton_protocol::table::Id;
 use rand::Rng;
 
@@ -22,6 +23,10 @@ const RECONNECTS_MAX: u32 = 100;
 
 /// A client that has half an answer goes on this slowly for as many tries again, which outlasts any fault.
 const LATE_RECONNECT_PAUSE: Duration = Duration::from_secs(5);
+
+/// Enough to fill a gateway's window on the table, and the line of every tenant that a script has.
+const FLOOD_UPLOADS: u32 = 2000;
+const FLOOD_TENANTS: u32 = 8;
 
 impl Clients {
     /// Acts on the connections that have ended at that gateway.
@@ -93,7 +98,15 @@ impl Clients {
         let unanswered = chat.has_new_id.then(|| Box::new(chat.clone()));
         let fits = chat.prompt.tokens().len() + chat.max_tokens as usize <= self.context.tokens();
         if fits && network.now() >= self.desk(gateway).cut_until {
-            network.post(gateway, trip, Input::Open(client, chat));
+            // The HTTP side, which is not simulated, keeps a deadline until the body is parsed.
+            let waited = network.conditions.resume_parse_time;
+            if waited.is_zero() || chat.resume_after.is_none() || chat.timeout.is_some() {
+                network.post(gateway, trip, Input::Open(client, chat));
+            } else {
+                network.post(gateway, trip, Input::Upload(client, chat.id(), chat.stage()));
+                let chat = Box::new(Chat { waited, ..chat });
+                network.agenda.after(trip + waited, Act::Parsed(gateway, client, chat));
+            }
         }
         let stream = Stream { reaches_at: network.now() + trip, unanswered, ..stream };
         self.desk(gateway).streams.insert(client, stream);
@@ -101,6 +114,19 @@ impl Clients {
             self.end(gateway, client, Outcome::Broken, network);
         } else if !fits {
             self.end(gateway, client, Outcome::Error(ErrorCode::Other), network);
+        }
+    }
+
+    /// Has a gateway hold the IDs of many uploads that never end, half of them at once and the rest by `until`.
+    pub(crate) fn flood(&mut self, gateway: ProcessId, until: Duration, network: &mut Network) {
+        let length = until - network.now();
+        for number in 0..FLOOD_UPLOADS {
+            let client = ClientId(self.number());
+            let tenant = Tenant::named(&(number % FLOOD_TENANTS).to_le_bytes());
+            let id = Id::new(tenant, &format!("upload {}", client.0));
+            let delay = length * (2 * number).saturating_sub(FLOOD_UPLOADS) / FLOOD_UPLOADS;
+            network.post(gateway, delay, Input::Upload(client, id, Stage::New));
+            network.post(gateway, length, Input::Close(client));
         }
     }
 

@@ -58,7 +58,6 @@ impl Answer {
         let cuts_short = self.is_unread && self.succeeded() && matches!(update, Update::Failed(_));
         assert!(self.ending.is_none() || cuts_short, "{update:?} came after the end");
         match update {
-            Update::Paused => {}
             Update::Skipped(_) | Update::Logprobs(_) => unreachable!("it wants no transcript"),
             Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
             Update::Tokens(words) => {

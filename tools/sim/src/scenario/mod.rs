@@ -113,6 +113,9 @@ pub const REUSE_SEEDS: Range<u64> = 3000 * BIT_FLIP_SEEDS_FROM..3001 * BIT_FLIP_
 /// In these the replicas' [`disks`] fail, and whole fleets lose power or their network.
 pub const DISK_SEEDS: Range<u64> = 4000 * BIT_FLIP_SEEDS_FROM..4001 * BIT_FLIP_SEEDS_FROM;
 
+/// In these a zone is lost beside a congested table and slow parsers.
+pub const CROWDED_ZONE_SEEDS: Range<u64> = 5000 * BIT_FLIP_SEEDS_FROM..5001 * BIT_FLIP_SEEDS_FROM;
+
 /// A world, what its clients do, and what goes wrong in it.
 #[derive(Clone)]
 pub struct Scenario {
@@ -136,6 +139,9 @@ impl Scenario {
         }
         if DISK_SEEDS.contains(&seed) {
             return dice.scenario_with_disks(seed);
+        }
+        if CROWDED_ZONE_SEEDS.contains(&seed) {
+            return dice.scenario_with_a_crowded_zone(seed);
         }
         let is_noisy = (seed / BIT_FLIP_SEEDS_FROM) % 2 == 1;
         if seed >= ZONE_SEEDS_FROM {
@@ -254,6 +260,7 @@ impl Dice {
                 round: Duration::ZERO,
                 latency: Duration::from_micros(self.pick([20, 500, 5000])),
                 jitter: Duration::from_micros(self.pick([20, 500, 5000])),
+                resume_parse_time: Duration::ZERO,
                 zone_delay: Duration::ZERO,
                 bytes_per_s: self.pick([500_000, 5_000_000, 1_000_000_000]),
                 segment_bytes: self.pick([150, 700, 65_536]),

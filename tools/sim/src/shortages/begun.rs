@@ -181,15 +181,41 @@ fn a_resume_that_has_lost_its_gateway_and_its_decode_has_a_token_within_five_sec
     assert!(wait <= Duration::from_secs(5), "its token was late");
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn the_resume_of_a_paused_stream_waits_for_room_as_that_stream_did() {
+    let scenario = at_two_gateways(1000, Ask { class: Class::Batch, ..ask(9000, 300) });
+    let scenario = scenario.sending(HOG, ask(9000, 1000), [2000]).at(SECOND, 1..);
+    let records = scenario.with(6000..NEVER, Harm::Kill(FIRST)).until(40_000);
+    assert!(assert_resumes_at_the_first_try(&records.0[0]) > Duration::from_secs(5), "it had room");
+    let resume = &records.0[0].connections[1];
+    assert!(resume.accepted.unwrap() < resume.sent + Duration::from_millis(100), "{resume:?}");
+}
 
-    #[test]
-    #[should_panic(expected = "Error(Unavailable)")]
-    fn the_resume_of_a_paused_stream_waits_for_room_as_that_stream_did() {
-        let scenario = at_two_gateways(1000, Ask { class: Class::Batch, ..ask(9000, 300) });
-        let scenario = scenario.sending(HOG, ask(9000, 1000), [2000]).at(SECOND, 1..);
-        let records = scenario.with(6000..NEVER, Harm::Kill(FIRST)).until(40_000);
+#[test]
+fn the_resume_of_a_paused_stream_is_not_refused_though_its_gateway_is_only_silent() {
+    let scenario = at_two_gateways(1000, Ask { class: Class::Batch, ..ask(9000, 300) });
+    let scenario = scenario.sending(HOG, ask(9000, 1000), [2000]).at(SECOND, 1..);
+    let scenario = scenario.with(6000..NEVER, Harm::Freeze(FIRST));
+    let records = scenario.with(6000..6500, Harm::CutFromClients(FIRST)).until(40_000);
+    assert_resumes_at_the_first_try(&records.0[0]);
+}
+
+#[test]
+fn a_resume_is_not_refused_in_overload_though_its_client_had_hung_up() {
+    let mut scenario = at_two_gateways(2000, ask(8000, 3000)).overloaded();
+    scenario.scripts[0].plan.conduct.retry_after_tokens = Some(200);
+    let records = scenario.until(20_000);
+    records.assert_overloaded();
+    assert_resumes_at_the_first_try(&records.0[0]);
+}
+
+/// In one of these runs the decode dies between the adoption and the next token.
+#[test]
+fn a_resume_that_was_adopted_waits_for_its_decode_to_restart() {
+    for at in (5000..5400).step_by(10) {
+        let scenario = at_two_gateways(1000, ask(50, 500)).with(5000..NEVER, Harm::Kill(FIRST));
+        let decode = scenario.decode(0);
+        let records = scenario.with(at..12_000, Harm::Kill(decode)).until(20_000);
         assert_resumes_at_the_first_try(&records.0[0]);
     }
 }

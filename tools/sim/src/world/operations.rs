@@ -185,6 +185,7 @@ impl World {
                 self.restore_list(copied_at);
                 self.network.agenda.at(until, Operation::EditList);
             }
+            Harm::Flood(gateway) => self.clients.flood(gateway, until, &mut self.network),
             Harm::CutFromList(gateway) => self.cut_from_list(gateway, until),
             Harm::CutFromClients(gateway) => {
                 self.clients.cut_off(gateway, until);

@@ -62,7 +62,7 @@ fn begin_upload(rig: &mut Rig, name: &str) -> ClientId {
     let (client, chat) = (ClientId(u64::MAX), chat(name, 2));
     let id = id_of(&chat);
     rig.answers.insert(client, Answer::to(chat));
-    rig.gateway.handle_early(rig.now, client, id, false);
+    rig.gateway.handle_early(rig.now, client, id, baton_gateway::Stage::New);
     client
 }
 

@@ -322,10 +322,10 @@ impl Fleet {
     /// Its body waits to be parsed.
     pub fn ask_early(&mut self, gateway: Name, chat: &Chat) -> ClientId {
         let id = ClientId(self.next_serial());
-        let is_resume = chat.resume_after.is_some();
+        let stage = chat.stage();
         self.gateways
             .entry(gateway)
-            .and_modify(|it| it.handle_early(self.now, id, id_of(chat), is_resume));
+            .and_modify(|it| it.handle_early(self.now, id, id_of(chat), stage));
         self.clients.insert(id, Client::new(gateway, chat));
         id
     }
@@ -590,7 +590,6 @@ impl Client {
                 self.scores.push(std::mem::take(&mut self.logprobs));
             }
             (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
-            (Update::Paused, Some(_)) => {}
             (Update::Logprobs(logprobs), _) => self.logprobs.extend(logprobs.0),
             (Update::Tokens(tokens), Some(cursor)) => {
                 let wanted = logprobs_of(&tokens, self.chat.sampling.logprobs_per_token());

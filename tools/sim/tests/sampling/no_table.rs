@@ -288,7 +288,8 @@ fn a_stream_outlives_a_rival_that_took_its_log_and_died_with_the_table_before_it
     fleet.sever("g1", fleet.busy_decode());
     fleet.stalls_at_a_new_stream = true;
     let rival = fleet.resume("g1", &start);
-    fleet.read_all(rival).assert_failed_with("table");
+    fleet.run(5 * SECOND);
+    assert_eq!(fleet.read(rival, 0).tokens, start.tokens, "it won");
     fleet.kill("g1");
     fleet.restart_the_table();
     fleet.heal();

@@ -176,7 +176,7 @@ fn a_lost_stream_is_not_refused_however_long_its_resume_waited_to_be_parsed() {
 }
 
 #[test]
-fn a_resume_whose_first_token_waits_for_the_table_is_answered_within_five_seconds() {
+fn a_resume_that_has_its_status_waits_30_seconds_for_the_table() {
     let (mut fleet, client) = Fleet::with_a_stream_in_one_zone();
     fleet.vllm(DECODE).is_hung = true;
     fleet.run(3 * STEP);
@@ -184,7 +184,10 @@ fn a_resume_whose_first_token_waits_for_the_table_is_answered_within_five_second
     let resume = fleet.resume(OWNER, &start);
     fleet.cut_the_zone_off();
     fleet.vllm(DECODE).is_hung = false;
-    fleet.run(5 * SECOND);
+    fleet.run(29 * SECOND);
+    let waiting = fleet.read(resume, 0);
+    assert!(waiting.cursor.is_some() && waiting.ending.is_none());
+    fleet.run(2 * SECOND);
     fleet.read(resume, 0).assert_failed_with("table does not answer");
 }
 

@@ -168,8 +168,8 @@ impl<R: Copy + PartialEq> Commits<R> {
         self.view.has_writer
     }
 
-    pub(super) fn idle(&self) -> Duration {
-        self.view.idle
+    pub(super) fn length_in_table(&self) -> usize {
+        self.view.length as usize
     }
 
     /// Whether an open or an append has yet to be answered.
@@ -182,7 +182,7 @@ impl<R: Copy + PartialEq> Commits<R> {
     }
 
     pub(super) fn is_overdue(&self, now: Duration) -> bool {
-        let is_owed = self.is_following() || (self.waits_for_table() && !self.is_opening());
+        let is_owed = self.is_following() || self.waits_for_table();
         is_owed && now - self.waiting_since > TABLE_WAIT_MAX
     }
 
