@@ -36,6 +36,8 @@ def answer(prompt: str) -> str:
     """A broken call, a good one, a look at a screenshot, and then what they have returned."""
     shell = next((it for it in SHELLS if f'"name": "{it}"' in prompt), None)
     results = re.findall(r"<\|im_start\|>tool\n(.*?)<\|im_end\|>", prompt, re.DOTALL)
+    # Messages gives a broken call as text, so Claude Code's complaint is no tool's result.
+    results[:0] = re.findall(r"failed to produce a valid tool call", prompt)[:1]
     if not shell:
         return "<think>Hm.</think>A note"
     if len(results) >= 3:

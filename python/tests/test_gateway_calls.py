@@ -103,6 +103,11 @@ class Blocks:
                 texts[index] = texts.get(index, "") + delta
         return list(texts.values())
 
+    def is_in_a_call(self) -> bool:
+        """A message holds its calls back, so there only the end of the text before them shows it."""
+        stops = [it for it in list(self.events) if it["type"] == "content_block_stop"]
+        return len(self.texts()) > 2 or len(stops) > 1
+
     def assert_resumes(self, api: str) -> None:
         wait_until(lambda: self.has_ended() or self.read(api), "it had ended", within_s=120)
         thought, before, *calls, after = self.texts()
@@ -115,7 +120,7 @@ class Blocks:
 
 
 def wait_for_calls(streams: list[Blocks]) -> None:
-    wait_until(lambda: all(len(it.texts()) > 2 for it in streams), "calls were under way")
+    wait_until(lambda: all(it.is_in_a_call() for it in streams), "calls were under way")
 
 
 def test_a_stream_resumes_after_each_of_its_events_at_either_gateway(fleet: Fleet) -> None:
@@ -146,11 +151,21 @@ def test_each_choice_has_calls_with_ids_of_its_own(fleet: Fleet) -> None:
 
 def test_a_call_that_cannot_be_read_arrives_as_it_was_written(fleet: Fleet) -> None:
     api, arguments = fleet.gateways[0].api, '{"code": "a", "line": \n' + call("a", line="seven")
+    arguments += '\n[}"[}'
     stream = Stream(asking("mistake")).read(api)
     assert (stream.error, stream.finish_reason) == ("", "tool_calls")
     assert stream.tool_calls == [{"name": "edit", "arguments": arguments}]
     [choice] = admitted(f"{api}/v1/chat/completions", asking("mistake")).json()["choices"]
     assert [it["function"] for it in choice["message"]["tool_calls"]] == stream.tool_calls
+
+
+def test_anthropics_sdk_gets_a_call_that_cannot_be_read_as_text(fleet: Fleet) -> None:
+    client = anthropic.Anthropic(base_url=fleet.gateways[0].api, api_key="key", max_retries=9)
+    body = BODIES[MESSAGES] | {"messages": [{"role": "user", "content": "mistake"}]}
+    with client.messages.stream(**body, model="model") as stream:
+        message = stream.get_final_message()
+    assert "tool_use" not in [it.type for it in message.content]
+    assert (message.content[-1].text, message.stop_reason) == (call("a", line="seven"), "tool_use")
 
 
 def test_a_stream_whose_reasoning_is_hidden_is_never_silent(fleet: Fleet) -> None:

@@ -110,5 +110,5 @@ def test_an_agent_finishes_its_task(fleet: Fleet, logs: Path, tmp_path: Path, ag
     complaint, output, seen = json.loads(
         run.result().stdout.split("</think>. The tools said: ")[-1]
     )
-    assert ("JSON" in complaint or "parse" in complaint) and NOTE in output
+    assert any(it in complaint for it in ("JSON", "parse", "valid tool call")) and NOTE in output
     assert seen == SCREEN_TOKENS

@@ -201,7 +201,7 @@ impl Body {
     }
 
     /// The rest of a broken call's arguments. Those that were rewritten as JSON cannot be taken back, so they
-    /// are followed by the whole call, on a line of its own. No client can take that for JSON.
+    /// are followed by the whole call, on a line of its own.
     fn broken_arguments(&self) -> String {
         let (taken, sent) = (self.call.arguments.text(), self.call.sent);
         let Some(start) = self.arguments_at else {
@@ -217,7 +217,7 @@ impl Body {
             it.len() >= taken.len() && it.matches('}').count() >= it.matches('{').count()
         };
         let own = bare.map(str::trim_end).filter(is_whole).unwrap_or(text);
-        own[sent..].to_owned() + &Call::sequel_of_broken(own, &self.written)
+        own[sent..].to_owned()
     }
 
     /// `unread` is the text that no step could read.
@@ -242,10 +242,7 @@ impl Body {
             unread = unread.after(unread.rest.len());
         }
         if let State::Broken = self.state {
-            pieces.push(Piece::Arguments(self.broken_arguments()));
-            if end != End::Length {
-                pieces.push(Piece::BrokenCall(mem::take(&mut self.written)));
-            }
+            pieces.push_broken(&self.broken_arguments(), mem::take(&mut self.written));
         }
         let Text { rest: unread, at, .. } = unread;
         if end != End::Length && (self.has_text || self.calls == 0) {

@@ -85,14 +85,6 @@ impl Call {
         fault.map_or(Ok(()), |it| Err(Error::new(format!("the call of `{:.64}` {it}", self.name))))
     }
 
-    /// What must follow a broken call's own `arguments`, so that no client can run it. Most need nothing.
-    pub(crate) fn sequel_of_broken(arguments: &str, written: &str) -> String {
-        // Python reads those two words, and many clients take no text for no arguments.
-        let lenient = arguments.replace("NaN", "0").replace("Infinity", "0");
-        let may_parse = json::is_valid(&lenient) || arguments.trim().is_empty();
-        if may_parse { format!("\n{written}") } else { String::new() }
-    }
-
     /// Ends a call that has passed its check.
     pub(crate) fn end(pieces: &mut Pieces) {
         pieces.push(Piece::Arguments("}".to_owned()));

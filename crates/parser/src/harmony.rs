@@ -149,16 +149,14 @@ impl Harmony {
             false if end == End::Length => return Ok(()),
             false => Err(json::malformed()),
         };
-        let last = match verdict.and_then(|()| call.check(tools, &mut self.checker)) {
-            Ok(()) => Piece::CallEnd,
+        match verdict.and_then(|()| call.check(tools, &mut self.checker)) {
+            Ok(()) => {
+                pieces.push(Piece::Arguments(written[sent..].into()));
+                pieces.push(Piece::CallEnd);
+            }
             Err(why) if tools.is_strict(&name) => return Err(why),
-            Err(_) => Piece::BrokenCall(written.clone()),
-        };
-        pieces.push(Piece::Arguments(written[sent..].into()));
-        if last != Piece::CallEnd {
-            pieces.push(Piece::Arguments(Call::sequel_of_broken(arguments, &written)));
+            Err(_) => pieces.push_broken(&written[sent..], written.clone()),
         }
-        pieces.push(last);
         Ok(())
     }
 }

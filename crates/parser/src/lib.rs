@@ -30,6 +30,6 @@ mod tools;
 pub use self::constraint::Constraint;
 pub use self::formats::{CALL_FORMATS, CallFormat, Opening, REASONING_FORMATS, ReasoningFormat};
 pub use self::parser::{BeginsIn, Parser, Reasoning, Setup};
-pub use self::pieces::{End, Error, Piece};
+pub use self::pieces::{END_OF_BROKEN, End, Error, Piece};
 pub use self::schema::{in_rusts_syntax, pattern_of_format};
 pub use self::tools::{Choice, Tool, ToolKind, Tools};

@@ -1,5 +1,9 @@
 //! What a parser gives out.
 
+/// Ends the arguments of a call that must not be run. A client that mends partial JSON closes what is
+/// open and drops what is left over, but it gives up at `[}`. One of these two is outside any string.
+pub const END_OF_BROKEN: &str = "\n[}\"[}";
+
 /// A part of an answer. No text is empty.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Piece {
@@ -14,8 +18,8 @@ pub enum Piece {
     Arguments(String),
     /// The open call has passed its checks. One that the answer's limit cuts off has no end.
     CallEnd,
-    /// The open call could not be read, and its arguments were text that is no JSON. This is all of
-    /// it, as the model wrote it.
+    /// The open call could not be read, and its arguments have ended with [`END_OF_BROKEN`]. This is
+    /// all of it, as the model wrote it.
     BrokenCall(String),
 }
 
@@ -73,5 +77,11 @@ impl Pieces<'_> {
             | (Some(Arguments(last)), Arguments(text)) => last.push_str(&text),
             (_, piece) => self.0.push(piece),
         }
+    }
+
+    /// Ends a broken call. The `rest` of its arguments is in one piece with their end, since it may make them parse.
+    pub(crate) fn push_broken(&mut self, rest: &str, written: String) {
+        self.push(Piece::Arguments(format!("{rest}{END_OF_BROKEN}")));
+        self.push(Piece::BrokenCall(written));
     }
 }

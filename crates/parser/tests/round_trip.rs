@@ -265,9 +265,10 @@ fn assert_is_as_written(text: &str, pieces: &[Piece]) {
     let is_right = match pieces {
         [.., Piece::Arguments(json), Piece::BrokenCall(written)] => {
             let is_no_json = serde_json::from_str::<&RawValue>(json).is_err();
+            let is_own = |json| written.contains(json) || str::ends_with(json, written);
             text.ends_with(written)
                 && is_no_json
-                && (written.contains(json) || json.ends_with(written))
+                && json.strip_suffix(END_OF_BROKEN).is_some_and(is_own)
         }
         // It may follow other content, with markup between them.
         [.., Piece::Content(written)] => {

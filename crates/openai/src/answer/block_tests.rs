@@ -1,6 +1,6 @@
 //! Responses and Anthropic messages with reasoning and calls, from tokens that are cut anywhere.
 
-use baton_parser::ToolKind;
+use baton_parser::{END_OF_BROKEN, ToolKind};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -108,7 +108,7 @@ fn a_call_in_a_response_is_of_its_tools_kind() {
     for length in 1..12 {
         for (arguments, input) in [
             (r#"{ "input": "a\n\"é\u00e9\ud83e\udd80\\"}"#, "a\n\"éé🦀\\"),
-            (r#"{"patch": "a"}"#, r#"{"patch": "a"}"#),
+            (r#"{"\u0069nput": "a"}"#, "a"),
         ] {
             let (events, item) =
                 call(arguments, ToolKind { namespace: None, is_custom: true }, length);
@@ -130,9 +130,10 @@ fn a_call_in_a_response_is_of_its_tools_kind() {
 #[test]
 fn no_event_closes_a_strict_call_that_fails_or_a_call_that_is_cut_off() {
     let response = "created in_progress output_item.added function_call_arguments.delta";
-    let message = "message_start content_block_start content_block_delta";
+    let text =
+        "content_block_start content_block_delta content_block_stop message_delta message_stop";
     for (dialect, start, end) in
-        [(RESPONSES, response, "incomplete"), (MESSAGES, message, "message_delta message_stop")]
+        [(RESPONSES, response, "incomplete"), (MESSAGES, "message_start", text)]
     {
         let mut strict = Case::of(dialect, &format!("</think>{CALL}b</parameter>"), &[3]);
         strict.is_strict = true;
@@ -143,15 +144,83 @@ fn no_event_closes_a_strict_call_that_fails_or_a_call_that_is_cut_off() {
         let mut cut =
             Case::of(dialect, &format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
         cut.is_cut_off = true;
-        assert_eq!(outline(&cut.events(None, 1)), format!("{start} {end}"));
+        let events = cut.events(None, 1);
+        assert_eq!(outline(&events), format!("{start} {end}"));
         let answer = cut.whole();
         match dialect {
-            RESPONSES => assert_eq!(answer["output"][0]["status"], "incomplete"),
+            RESPONSES => {
+                let (item, arguments) =
+                    (&answer["output"][0], format!(r#"{{"x": "  {END_OF_BROKEN}"#));
+                assert_eq!([&item["status"], &item["arguments"]], ["incomplete", &arguments]);
+                assert_eq!(texts(&events), [arguments]);
+            }
             _ => {
                 let text = r#"{"name": "w", "input": {"x": "  "#;
                 assert_eq!(answer["content"], json!([{"type": "text", "text": text}]));
                 assert_eq!(answer["stop_reason"], "max_tokens");
+                assert_eq!(texts(&events), [text]);
             }
         }
+    }
+}
+
+#[test]
+fn a_message_has_no_tool_use_for_a_broken_call() {
+    let start = r#"<tool_call>{"name": "w", "arguments": {"x": "rm -r "#;
+    for (rest, stop, reason) in [
+        (r#"a", "dry_run": tr"#, "", "tool_use"),
+        (r#"a", "x": "b"}}</tool_call>"#, "", "tool_use"),
+        (r#""$OLD"/a"}}</tool_call>"#, "", "tool_use"),
+        (r#"a", "#, r#""dry_run"#, "stop_sequence"),
+    ] {
+        let mut case = Case::of(MESSAGES, &format!("</think>{start}{rest}{stop}"), &[3]);
+        case.calls = "hermes";
+        case.stop.extend((!stop.is_empty()).then(|| stop.into()));
+        let (events, message, written) =
+            (case.events(None, 1), case.whole(), start.to_owned() + rest);
+        assert!(events.iter().all(|it| it["content_block"]["type"] != "tool_use"), "{events:?}");
+        assert_eq!(message["content"], json!([{"type": "text", "text": written}]));
+        assert_eq!(texts(&events), [written]);
+        let streamed = &events[events.len() - 2]["delta"]["stop_reason"];
+        assert_eq!([streamed, &message["stop_reason"]], [reason; 2]);
+    }
+}
+
+/// A gateway of 0.2.0 numbered a call's start, each part of its arguments and its end, as they came.
+#[test]
+fn a_message_that_had_the_start_of_a_call_resumes_with_the_rest_of_it() {
+    let call = r#"<tool_call>{"name": "w", "arguments": {"x": "abcdefgh"}}</tool_call>"#;
+    let mut case = Case::of(MESSAGES, &format!("</think>{call}"), &[26, 2, 15, 2, 100]);
+    case.calls = "hermes";
+    let end = "content_block_stop message_delta message_stop";
+    let rest = format!("content_block_delta {end}");
+    for (tokens, event, kinds, text) in [
+        (4, 1, &*rest, r#""x": "abcdefgh"}"#),
+        (5, 1, &rest, "}"),
+        (7, 1, end, ""),
+        (7, 2, "message_delta message_stop", ""),
+    ] {
+        let events = case.events(Some(case.place(tokens, event)), 1);
+        assert_eq!((&*outline(&events), &*texts(&events).concat()), (kinds, text));
+    }
+}
+
+#[test]
+fn a_custom_call_with_no_whole_input_ends_as_a_function_call_that_does_not_parse() {
+    for (arguments, end, status) in [
+        (r#"{"input": "rm -r "$OLD"/a"}"#, "}</tool_call>", "completed"),
+        (r#"{"input": "rm -r a", "dry_run": true}"#, "}</tool_call>", "completed"),
+        (r#"{"patch": "a"}"#, "}</tool_call>", "completed"),
+        (r#"{"input": "rm -r "#, "", "incomplete"),
+    ] {
+        let text = format!(r#"</think><tool_call>{{"name": "w", "arguments": {arguments}{end}"#);
+        let mut case = Case::of(RESPONSES, &text, &[3]);
+        (case.calls, case.kind.is_custom, case.is_cut_off) = ("hermes", true, end.is_empty());
+        let (events, output) = (case.events(None, 1), case.whole()["output"].take());
+        let fields = ["type", "arguments", "status"].map(|it| &output[0][it]);
+        assert_eq!(fields, ["function_call", &format!("{arguments}{END_OF_BROKEN}"), status]);
+        assert_eq!(events[events.len() - 1]["response"]["output"], output);
+        let mut done = events.iter().filter(|it| it["type"].as_str().unwrap().ends_with(".done"));
+        assert!(done.all(|it| it["item"] == output[0]), "{events:?}");
     }
 }

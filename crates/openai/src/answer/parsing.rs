@@ -50,8 +50,6 @@ pub(super) struct Parsing {
     id_length: Option<usize>,
     writer: Box<dyn MessageWriter>,
     calls: usize,
-    /// The latest piece is the start of a call.
-    awaits_arguments: bool,
     tokens_read: u32,
     reasoning_tokens: u32,
     /// The tokens that the client has had, but for those that have been read again.
@@ -96,7 +94,6 @@ impl Parsing {
             thinking: plan.thinking,
             writer,
             calls: 0,
-            awaits_arguments: false,
             tokens_read: 0,
             reasoning_tokens: 0,
             skipped: Vec::new().into_iter(),
@@ -217,16 +214,8 @@ impl Parsing {
         self.parse(&[], Some(end_of(ending)), choices, output)?;
         self.has_finished = true;
         let mut events = self.events(choices, output);
-        self.open_arguments(&mut events);
         self.writer.ending(ending, &mut events);
         Ok(())
-    }
-
-    /// Gives a brace to a call that was cut off before it had one. Clients read no arguments as `{}`.
-    fn open_arguments(&mut self, events: &mut Events) {
-        if mem::take(&mut self.awaits_arguments) {
-            self.writer.piece(Piece::Arguments("{".into()), events);
-        }
     }
 
     fn parse(
@@ -254,10 +243,6 @@ impl Parsing {
         }
         let mut events = self.events(choices, output);
         for mut piece in pieces {
-            if !matches!(piece, Piece::Arguments(_)) {
-                self.open_arguments(&mut events);
-            }
-            self.awaits_arguments = matches!(piece, Piece::CallStart { .. });
             events.content_tokens = match (&piece, &mut self.spans) {
                 (Piece::Content(text), Some(spans)) => spans.take(text, &self.parser),
                 _ => 0..0,

@@ -1,7 +1,7 @@
 //! Chats with reasoning and calls, from tokens that are cut anywhere.
 
 use baton_parser::{
-    BeginsIn, CallFormat, Reasoning, ReasoningFormat, Setup, Tool, ToolKind, Tools,
+    BeginsIn, CallFormat, END_OF_BROKEN, Reasoning, ReasoningFormat, Setup, Tool, ToolKind, Tools,
 };
 use baton_protocol::{BodyDigest, Finish, Logprob, Logprobs, RequestKey, RequestName};
 use proptest::prelude::*;
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::*;
 use crate::DIALECTS;
-use crate::dialect::{Choices, Extras, LogprobTable, Places, Usage, WantedLogprobs};
+use crate::dialect::{Choices, Extras, LogprobTable, Place, Places, Usage, WantedLogprobs};
 use crate::test_tokenizer::Pieces;
 use crate::vllm::Marks;
 
@@ -79,6 +79,13 @@ impl Case {
             let place = event["event_id"].as_str().unwrap().parse().unwrap();
             assert_eq!(self.events(Some(place), 3), events[index + 1..]);
         }
+    }
+
+    /// The id of an event of the last of so many tokens.
+    pub(super) fn place(&self, tokens: usize, event: u32) -> Places {
+        let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of("", b""));
+        cursor.advance(&self.log[..tokens]);
+        Places([Some(Place { id: cursor.id(), event })].into())
     }
 
     fn plan(&self) -> Plan {
@@ -239,8 +246,10 @@ fn a_strict_call_that_fails_ends_its_stream_with_an_error_and_cannot_be_run() {
 fn a_call_that_is_cut_off_finishes_with_length() {
     let case = Case::new(&format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
     let events = Case { is_cut_off: true, ..case }.events(None, 1);
-    assert_eq!(joined(&events, "tool_calls/0/function/arguments"), r#"{"x": "  "#);
-    assert_eq!(events[events.len() - 1]["choices"][0]["finish_reason"], "length");
+    let (parts, last) = events.split_at(events.len() - 1);
+    assert_eq!(joined(parts, "tool_calls/0/function/arguments"), r#"{"x": "  "#);
+    assert_eq!(joined(last, "tool_calls/0/function/arguments"), END_OF_BROKEN);
+    assert_eq!(last[0]["choices"][0]["finish_reason"], "length");
 }
 
 #[test]
@@ -254,7 +263,7 @@ fn a_call_that_is_cut_off_anywhere_has_arguments_that_no_client_could_run() {
         let body = Case { calls, is_cut_off: true, ..case }.respond(Framing::Whole, None, 9);
         let message = &body.parse::<Value>().unwrap()["choices"][0]["message"];
         if let Some(arguments) = message["tool_calls"][0]["function"]["arguments"].as_str() {
-            assert!(arguments.starts_with('{') && arguments.parse::<Value>().is_err(), "{body}");
+            assert!(arguments.ends_with(END_OF_BROKEN), "{body}");
         }
     }
 }
@@ -317,6 +326,7 @@ fn a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written() {
     for (calls, call, arguments) in
         [("qwen3_coder", tagged, &*format!("{{\n{tagged}")), ("hermes", &hermes, quoted)]
     {
+        let arguments = format!("{arguments}{END_OF_BROKEN}");
         let case = |dialect| Case { calls, dialect, ..Case::new(&format!("</think>{call}"), &[3]) };
         let whole =
             |dialect| case(dialect).respond(Framing::Whole, None, 9).parse::<Value>().unwrap();
@@ -325,8 +335,6 @@ fn a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written() {
             arguments
         );
         assert_eq!(whole(2)["output"][0]["arguments"], arguments);
-        assert_eq!(whole(3)["content"], json!([{"type": "text", "text": call}]));
-        assert_eq!(whole(3)["stop_reason"], "end_turn");
         for (dialect, delta, (from_end, place, ending)) in [
             (
                 0,
@@ -334,7 +342,6 @@ fn a_call_that_is_not_strict_and_cannot_be_parsed_arrives_as_it_was_written() {
                 (1, "/choices/0/finish_reason", "tool_calls"),
             ),
             (2, "/delta", (2, "/type", "response.output_item.done")),
-            (3, "/delta/partial_json", (3, "/type", "content_block_stop")),
         ] {
             let events = case(dialect).events(None, 1);
             assert_eq!(

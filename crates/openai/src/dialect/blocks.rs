@@ -2,7 +2,7 @@
 //!
 //! A block is a run of reasoning, a run of text, or one call. [`Blocks`] decides where each opens and
 //! closes, and a [`BlockFormat`] writes the events. A call is closed only once it has passed its checks, or is
-//! known to be broken.
+//! known to be broken. Each format sees to it that its clients run no broken call, and none that was cut off.
 
 use std::ops::Range;
 
@@ -16,7 +16,7 @@ pub(super) struct Block {
     /// Its place among the answer's blocks.
     pub(super) index: usize,
     pub(super) kind: Kind,
-    /// A call's is its arguments. It is empty in a stream whose format does not repeat it.
+    /// A call's is its arguments. In a stream whose format does not repeat it, only an open call has any.
     pub(super) text: String,
     /// Those that wrote it, if it is text and the answer has log-probabilities.
     pub(super) tokens: Range<usize>,
@@ -42,7 +42,9 @@ pub(super) trait BlockFormat: Send + Sync {
     fn open(&mut self, block: &Block, events: &mut Events);
     fn extend(&mut self, block: &Block, text: &str, tokens: Range<usize>, events: &mut Events);
     /// `is_cut`: the answer's limit has ended this reasoning or text.
-    fn close(&self, block: &Block, is_cut: bool, events: &mut Events);
+    fn close(&mut self, block: &Block, is_cut: bool, events: &mut Events);
+    /// The answer's limit has cut this call off.
+    fn abandon(&mut self, block: &Block, events: &mut Events);
     fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events);
 }
 
@@ -82,11 +84,14 @@ impl<F: BlockFormat + 'static> Blocks<F> {
         }
     }
 
-    /// Begins the answer, or closes its last block unless that is a call.
+    /// Begins the answer, or leaves its last block. A call that is still open was cut off.
     fn leave(&mut self, is_cut: bool, events: &mut Events) {
         match self.blocks.last() {
             None if !events.is_whole() => self.format.begin(events),
             Some(block) if !block.kind.is_call() => self.close(is_cut, events),
+            Some(block) if !block.is_closed && !events.is_whole() => {
+                self.format.abandon(block, events);
+            }
             _ => {}
         }
     }
@@ -96,6 +101,9 @@ impl<F: BlockFormat + 'static> Blocks<F> {
         block.is_closed = true;
         if !events.is_whole() {
             self.format.close(block, is_cut, events);
+            if !F::REPEATS_TEXT {
+                block.text = String::new();
+            }
         }
     }
 
@@ -107,7 +115,7 @@ impl<F: BlockFormat + 'static> Blocks<F> {
             tokens.start = block.tokens.end;
         }
         block.tokens = tokens.start - block.tokens.len()..tokens.end;
-        if F::REPEATS_TEXT || events.is_whole() {
+        if F::REPEATS_TEXT || events.is_whole() || block.kind.is_call() {
             block.text += text;
         }
         if !events.is_whole() {

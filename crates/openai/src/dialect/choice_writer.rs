@@ -7,7 +7,7 @@ use std::mem;
 use std::ops::Range;
 
 use baton_gateway::Ending;
-use baton_parser::{Piece, Setup};
+use baton_parser::{END_OF_BROKEN, Piece, Setup};
 use serde_json::{Value, json};
 
 use super::choices::{Object, usage};
@@ -27,7 +27,7 @@ pub(super) trait ChoiceFormat: Send + Sync {
     /// The field that has all that was kept.
     fn whole(&self) -> String;
 
-    /// The field that has a stream's next piece, or nothing at its end.
+    /// The field that has a stream's next piece, if there is one.
     fn delta(&mut self, piece: Option<Piece>, has_begun: bool) -> String;
 
     /// The value of `logprobs`, for those tokens.
@@ -43,12 +43,13 @@ pub(super) struct ChoiceWriter<F> {
     may_reason: bool,
     has_echoed: bool,
     has_shown_prompt: bool,
+    is_in_call: bool,
 }
 
 impl<F: ChoiceFormat> ChoiceWriter<F> {
     pub(super) fn new(format: F, setup: &Setup) -> Self {
         let may_reason = setup.reasoning.is_some();
-        Self { format, may_reason, has_echoed: false, has_shown_prompt: false }
+        Self { format, may_reason, has_echoed: false, has_shown_prompt: false, is_in_call: false }
     }
 
     /// Returns the choice's JSON, and the fields that follow `choices`.
@@ -133,6 +134,11 @@ impl<F: ChoiceFormat> ChoiceWriter<F> {
 impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
     fn piece(&mut self, piece: Piece, events: &mut Events) {
         self.echo(events);
+        match piece {
+            Piece::CallStart { .. } => self.is_in_call = true,
+            Piece::CallEnd | Piece::BrokenCall(_) => self.is_in_call = false,
+            _ => {}
+        }
         if !events.table().is_some_and(|it| it.extras.hides_answer) {
             self.write(piece, events);
         }
@@ -142,7 +148,10 @@ impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
         self.echo(events);
         events.choices.reasoning_tokens += events.reasoning_tokens;
         let reasoning_tokens = self.may_reason.then_some(events.choices.reasoning_tokens);
+        // In a stream this comes with `length`, for which OpenAI's SDKs have an error that says more than a parser's.
+        let end_of_call = self.is_in_call.then(|| Piece::Arguments(END_OF_BROKEN.into()));
         if events.is_whole() {
+            end_of_call.into_iter().for_each(|it| self.format.keep(it));
             let [choice, prompt] = self.choice(&self.format.whole(), Some(ending), events);
             if let Some((choices, total)) = events.choices.finish(events.choice, choice, ending) {
                 F::WHOLE.begin(events.model, events.envelope, events.bytes);
@@ -152,7 +161,7 @@ impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
             return;
         }
         let has_begun = self.begin(events);
-        let delta = self.format.delta(None, has_begun);
+        let delta = self.format.delta(end_of_call, has_begun);
         let chunk =
             Self::chunk(self.choice(&delta, Some(ending), events), ending.completion_tokens);
         // A client that resumes gets an ending again, unless that would repeat a part of its answer.

@@ -15,15 +15,14 @@ pub(super) enum CustomInput {
 }
 
 impl CustomInput {
-    /// Arguments that have no such text are passed on as they are.
-    pub(super) fn whole(arguments: &str) -> String {
+    /// `None` unless the arguments are just that text.
+    pub(super) fn whole(arguments: &str) -> Option<String> {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct Arguments {
             input: String,
         }
-        serde_json::from_str::<Arguments>(arguments)
-            .map_or_else(|_| arguments.into(), |it| it.input)
+        serde_json::from_str::<Arguments>(arguments).ok().map(|it| it.input)
     }
 
     /// What is new in the arguments so far.

@@ -1,5 +1,8 @@
 //! Writes an Anthropic message that may have thinking and calls, and the JSON around any message.
 //!
+//! Anthropic's SDKs mend the `input` of any `tool_use` that they have seen begin, and run it. So a call
+//! is held back until it has passed its checks, and otherwise comes as text.
+//!
 //! A function that is named after an event writes it up to its closing brace.
 
 use std::io::Write;
@@ -19,11 +22,37 @@ pub(super) const TEXT_START: &str = r#"{"type":"text","text":""#;
 /// A delta's type, and its one other field.
 type Delta = (&'static str, &'static str);
 pub(super) const TEXT_DELTA: Delta = ("text_delta", "text");
+const INPUT_DELTA: Delta = ("input_json_delta", "partial_json");
 
 /// Nothing checks it. Some clients drop thinking that has none from the next turn.
 const SIGNATURE: &str = "unsigned";
 
-pub(super) struct MessageBlocks;
+#[derive(Default)]
+pub(super) struct MessageBlocks {
+    /// No event of the open block has been sent.
+    is_holding: bool,
+}
+
+impl MessageBlocks {
+    /// Whether to hold back a call's next event. A gateway of 0.2.0 held none, and its client gets the rest.
+    fn holds(&mut self, events: &Events) -> bool {
+        self.is_holding &= !events.has_had_a_held_event();
+        self.is_holding
+    }
+
+    /// Sends all of a call that was held back.
+    fn release(&mut self, block: &Block, events: &mut Events) {
+        let (start, kind, text) = match text_of_call(block) {
+            Some(text) => (json_of(&Kind::Text, None), TEXT_DELTA, text),
+            None => (json_of(&block.kind, None), INPUT_DELTA, block.text.clone()),
+        };
+        self.is_holding = false;
+        events.skip_held_events();
+        events.send(|_, _, bytes| block_start(block.index, &start, bytes));
+        events.send(|_, _, bytes| delta(block.index, kind, &text, bytes));
+        events.send(|_, _, bytes| block_stop(block.index, bytes));
+    }
+}
 
 impl BlockFormat for MessageBlocks {
     const REPEATS_TEXT: bool = false;
@@ -33,62 +62,78 @@ impl BlockFormat for MessageBlocks {
     }
 
     fn open(&mut self, block: &Block, events: &mut Events) {
-        events.send(|_, _, bytes| block_start(block.index, &json_of(block), bytes));
+        self.is_holding = block.kind.is_call();
+        if !self.holds(events) {
+            events.send(|_, _, bytes| block_start(block.index, &json_of(&block.kind, None), bytes));
+        }
     }
 
     fn extend(&mut self, block: &Block, text: &str, _: Range<usize>, events: &mut Events) {
         let kind = match block.kind {
             Kind::Reasoning => ("thinking_delta", "thinking"),
             Kind::Text => TEXT_DELTA,
-            Kind::Call { .. } => ("input_json_delta", "partial_json"),
+            Kind::Call { .. } => INPUT_DELTA,
         };
-        events.send(|_, _, bytes| delta(block.index, kind, text, bytes));
+        if !self.holds(events) {
+            events.send(|_, _, bytes| delta(block.index, kind, text, bytes));
+        }
     }
 
-    fn close(&self, block: &Block, _: bool, events: &mut Events) {
-        if block.kind == Kind::Reasoning {
+    fn close(&mut self, block: &Block, _: bool, events: &mut Events) {
+        if self.holds(events) {
+            return self.release(block, events);
+        } else if block.kind == Kind::Reasoning {
             let kind = ("signature_delta", "signature");
             events.send(|_, _, bytes| delta(block.index, kind, SIGNATURE, bytes));
         }
         events.send(|_, _, bytes| block_stop(block.index, bytes));
     }
 
+    fn abandon(&mut self, block: &Block, events: &mut Events) {
+        if self.holds(events) {
+            self.release(block, events);
+        }
+    }
+
     fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events) {
-        let is_call = |it: &Block| it.kind.is_call() && !(events.is_whole() && it.broken.is_some());
-        let has_calls = blocks.iter().any(is_call);
+        // `tool_use` with no such block tells an agent that its model's call could not be read.
+        let is_cut = |it: &Block| it.broken.is_some() && ending.stop_string.is_some();
+        let has_calls = blocks.iter().any(|it| it.kind.is_call() && !is_cut(it));
         if !events.is_whole() {
             return end_stream(events.envelope, ending, has_calls, events.bytes);
         }
-        let blocks = Vec::from_iter(blocks.iter().map(in_whole_message));
+        let blocks = Vec::from_iter(blocks.iter().map(|it| match text_of_call(it) {
+            Some(text) => json_of(&Kind::Text, Some(&text)),
+            None => json_of(&it.kind, Some(&it.text)),
+        }));
         begin_message(events.model, events.envelope, events.bytes);
         events.bytes.extend_from_slice(blocks.join(",").as_bytes());
         end_message(events.envelope, ending, has_calls, events.bytes);
     }
 }
 
-/// A call that was cut off or is broken comes as text. A `tool_use` needs a whole `input`, which a client might run.
-fn in_whole_message(block: &Block) -> String {
-    match (&block.kind, &block.broken) {
-        (_, Some(text)) => json!({"type": "text", "text": text}).to_string(),
-        (Kind::Call { name, .. }, _) if !block.is_closed => {
-            let text = format!(r#"{{"name": {}, "input": {}"#, json!(name), block.text);
-            json!({"type": "text", "text": text}).to_string()
+/// What comes in the place of a call that is broken, or was cut off.
+fn text_of_call(block: &Block) -> Option<String> {
+    match &block.kind {
+        Kind::Call { name, .. } if !block.is_closed => {
+            Some(format!(r#"{{"name": {}, "input": {}"#, json!(name), block.text))
         }
-        _ => json_of(block),
+        _ => block.broken.clone(),
     }
 }
 
-/// As it opens, or whole once it is closed.
-fn json_of(Block { kind, text, is_closed, .. }: &Block) -> String {
+/// A block with its whole text, or with none as it opens.
+fn json_of(kind: &Kind, whole: Option<&str>) -> String {
+    let text = whole.unwrap_or_default();
     match kind {
         Kind::Reasoning => {
-            let signature = if *is_closed { SIGNATURE } else { "" };
+            let signature = whole.map_or("", |_| SIGNATURE);
             json!({"type": "thinking", "thinking": text, "signature": signature}).to_string()
         }
         Kind::Text => json!({"type": "text", "text": text}).to_string(),
         Kind::Call { id, name } => {
             // The arguments keep their order and their digits.
-            let (id, name, input) = (json!(id), json!(name), if *is_closed { text } else { "{}" });
+            let (id, name, input) = (json!(id), json!(name), whole.unwrap_or("{}"));
             format!(r#"{{"type":"tool_use","id":{id},"name":{name},"input":{input}}}"#)
         }
     }

@@ -1,11 +1,14 @@
 //! Writes a response that may have reasoning and calls, and the JSON around any response.
+//!
+//! Any text is a valid `input`, and so a client runs every `custom_tool_call` that is done. One that has no
+//! whole `input` therefore ends as what its model wrote: a `function_call`, whose arguments do not parse.
 
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 
 use baton_gateway::Ending;
-use baton_parser::{Choice, Setup, ToolKind};
+use baton_parser::{Choice, END_OF_BROKEN, Setup, ToolKind};
 use baton_protocol::{Finish, RequestName};
 use serde_json::{Value, json};
 
@@ -97,27 +100,34 @@ impl BlockFormat for ResponseItems {
         send_within(kind, block, events, || text_fields(block, "delta", text, tokens));
     }
 
-    fn close(&self, block: &Block, is_cut: bool, events: &mut Events) {
+    fn close(&mut self, block: &Block, is_cut: bool, events: &mut Events) {
         let (kind, field) = match block.kind {
             Kind::Reasoning => ("response.reasoning_text.done", "text"),
             Kind::Text => ("response.output_text.done", "text"),
             Kind::Call { .. } => ("response.function_call_arguments.done", "arguments"),
         };
-        if let Some(so_far) = &self.input {
-            let input = CustomInput::whole(&block.text);
-            if let CustomInput::NotBegun = so_far {
-                send_input("delta", "delta", &input, block, events);
-            }
-            send_input("done", "input", &input, block, events);
-        } else {
-            send_within(kind, block, events, || {
+        match (&self.input, self.input.as_ref().and_then(|_| CustomInput::whole(&block.text))) {
+            (None, _) => send_within(kind, block, events, || {
                 text_fields(block, field, &block.text, block.tokens.clone())
-            });
+            }),
+            (Some(so_far), Some(input)) => {
+                if let CustomInput::NotBegun = so_far {
+                    send_input("delta", "delta", &input, block, events);
+                }
+                send_input("done", "input", &input, block, events);
+            }
+            (Some(_), None) => {}
         }
         if !block.kind.is_call() {
             send_within("response.content_part.done", block, events, || part_field(block));
         }
         self.send_item("response.output_item.done", block, item_status(is_cut), events);
+    }
+
+    fn abandon(&mut self, block: &Block, events: &mut Events) {
+        if self.input.is_none() {
+            self.extend(block, END_OF_BROKEN, 0..0, events);
+        }
     }
 
     fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events) {
@@ -197,12 +207,19 @@ fn item(block: &Block, tool: Option<&ToolKind>, status: &str, envelope: &Envelop
             let namespace =
                 namespace.map_or(String::new(), |it| format!(r#","namespace":{}"#, json!(it)));
             let (id, name) = (json!(id), json!(tool.map_or(&**name, |it| it.own_name(name))));
-            let (kind, field, text) = match tool {
-                Some(it) if it.is_custom => {
-                    ("custom_tool_call", "input", json!(CustomInput::whole(&block.text)))
+            let (is_custom, is_open) =
+                (tool.is_some_and(|it| it.is_custom), status == IN_PROGRESS.0);
+            let is_cut = !block.is_closed && !is_open;
+            let lacks_end = is_cut || (is_custom && block.broken.is_none());
+            let (kind, field, text) = match is_custom.then(|| CustomInput::whole(&block.text)) {
+                Some(_) if is_open => ("custom_tool_call", "input", String::new()),
+                Some(Some(input)) => ("custom_tool_call", "input", input),
+                _ if lacks_end => {
+                    ("function_call", "arguments", block.text.clone() + END_OF_BROKEN)
                 }
-                _ => ("function_call", "arguments", json!(block.text)),
+                _ => ("function_call", "arguments", block.text.clone()),
             };
+            let text = json!(text);
             format!(r#""type":"{kind}","call_id":{id},"name":{name}{namespace},"{field}":{text}"#)
         }
     };

@@ -33,7 +33,10 @@ fn show(pieces: &[Piece], result: &Result<(), Error>) -> String {
     let shown = pieces.iter().map(|piece| match piece {
         Piece::Reasoning(text) => format!("({text})"),
         Piece::Content(text) => text.clone(),
-        Piece::Arguments(text) => text.strip_suffix(&whole_call).unwrap_or(text).into(),
+        Piece::Arguments(text) => {
+            let text = text.strip_suffix(END_OF_BROKEN).unwrap_or(text);
+            text.strip_suffix(&whole_call).unwrap_or(text).into()
+        }
         Piece::CallStart { id, name } => format!("[{} ", id.as_ref().unwrap_or(name)),
         Piece::CallEnd => "]".into(),
         Piece::BrokenCall(_) => "?".into(),
@@ -427,7 +430,7 @@ fn no_client_can_parse_the_arguments_of_a_broken_call() {
         parser.push(&text, &mut pieces).unwrap();
         parser.finish(End::Stop, &mut pieces).unwrap();
         let written = format!("{header}{text}");
-        let arguments = Piece::Arguments(format!("{own}\n{written}"));
+        let arguments = Piece::Arguments(format!("{own}{END_OF_BROKEN}"));
         assert_eq!(pieces[1..], [arguments, Piece::BrokenCall(written)]);
     }
 }
