@@ -11,5 +11,7 @@
 
 **The fix.** [A request is new or begun](../new-or-begun.md), which also has the cost and what we tried.
 
+The simulator's new seeds then found one more way, in 5000000000066. A duplicate ended while the resume was being parsed. The gateway opened the ID again for that upload, as a new request's, and a congested table refused it. A hold now remembers that a resume has it.
+
 **The tests.** `a_resume_that_was_adopted_waits_for_its_decode_to_restart`, `the_resume_of_a_paused_stream_is_not_refused_though_its_gateway_is_only_silent`, `the_resume_of_a_paused_stream_waits_for_room_as_that_stream_did`,
 `a_resume_is_not_refused_in_overload_though_its_client_had_hung_up`, `resumes_have_room_beyond_new_requests_and_are_bounded_by_memory` and `a_resume_outlasts_a_renderers_death`.

@@ -35,17 +35,19 @@ impl ShardClient {
         self.observe(now);
         let (key, Opening { body, tokens_max, is_new, is_resume }) = (id.key, opening);
         self.check(now, id, opening)?;
-        if !self.holds.contains_key(&key) {
+        if let Some(hold) = self.holds.get_mut(&key) {
+            hold.opening.is_resume |= is_resume;
+            if body.is_none() {
+                return Ok(());
+            }
+        } else {
             let slot = self.runs.take_slot().ok_or(Error::NoRoom)?;
             self.holds.insert(key, Hold::new(id, slot, opening));
-        } else if body.is_none() {
-            return Ok(());
         }
         let hold = self.holds.get_mut(&key).expect("it has just been found or added");
         if !is_new {
             hold.opened_at = now;
         }
-        hold.opening.is_resume |= is_resume;
         (hold.opening.body, hold.opening.tokens_max) = (body, tokens_max);
         if id.unlogged.is_some() {
             self.handle_opened(now, key, Ok(body.map(|_| Box::default())));
@@ -130,9 +132,10 @@ impl ShardClient {
         let Some(hold) = self.holds.get(&key).filter(|it| it.opening.body.is_some()) else {
             return;
         };
+        let upload = Opening { is_resume: hold.opening.is_resume, ..Opening::default() };
         let (id, wait) = (hold.id, hold.wait.and_then(|it| self.waits.remove(it)));
         self.close(now, key);
-        if let Err(error) = self.open_after(now, id, Opening::default(), wait) {
+        if let Err(error) = self.open_after(now, id, upload, wait) {
             self.events.push(Event::Revoked { key, error });
         }
     }
