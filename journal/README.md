@@ -134,6 +134,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Reserving a likely answer](reserving-a-likely-answer.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
 - [The engine link](the-engine-link.md)
+- [Connector: one guard for every hook that runs for a request](one-guard-for-every-hook.md)
 - [Pricing a cached prompt](pricing-a-cached-prompt.md)
 - [A second tier with vLLM](a-second-tier-with-vllm.md)
 - [Pulling pages before they exist, and from a running stream](pulling-early.md)

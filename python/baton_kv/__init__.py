@@ -7,13 +7,14 @@ loads       when decode asks for them, and why it computes a prompt again
 names       what a page is called
 media       a name for each image, by its bytes
 adapters    one for each LoRA adapter, by its files
+adapters_on_cpu  what vLLM's kernels for them get wrong there
 layout      what two ranks must agree on
 weights     a name for the weights, which is part of that
 support     what the connector refuses to start with
 refusals    how such a reason gets to be vLLM's last line
 versions    the versions of vLLM that it works with
 params      what counts of a client's `kv_transfer_params`
-failures    what failed, when a request ends with an error
+failures    the guard by which an error ends only its own request, and what failed
 hooks       the functions of vLLM's that it wraps
 tier        prefixes that vLLM has evicted, and a pool still has
 rank        what one worker asks of its sidecar

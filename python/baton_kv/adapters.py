@@ -8,7 +8,6 @@ vLLM's prefix cache go by that name, and no rank loads other files under it.
 import dataclasses
 import functools
 from contextlib import suppress
-from itertools import product
 from pathlib import Path
 from threading import Lock
 from typing import Any
@@ -18,7 +17,8 @@ from msgspec.structs import replace
 from vllm.lora.request import LoRARequest
 from vllm.lora.utils import get_adapter_absolute_path
 
-from .hooks import fail, find
+from .failures import ENGINE, fail, guarded
+from .hooks import find
 from .media import NAME
 from .sidecar import log
 
@@ -75,6 +75,7 @@ class Adapters:
                         it.identifier = f"{own.name}:{name['item']}"
             return preprocess(core, request)
 
+        @guarded()
         @functools.wraps(admit)
         def add_request(core: Any, request: Any, *arguments: Any, **named: Any) -> None:
             admit(core, request, *arguments, **named)
@@ -115,7 +116,7 @@ class Adapters:
         self._lost |= changed
         for request in requests:
             if request.lora_request in changed:
-                fail(core, request.request_id)
+                fail(request, ENGINE)
 
 
 def load_only_what_is_named() -> None:
@@ -132,23 +133,6 @@ def load_only_what_is_named() -> None:
         return weights
 
     WorkerLoRAManager._load_adapter = load_adapter  # type: ignore[assignment, method-assign]
-
-
-def adapt_only_who_asked() -> None:
-    """On a CPU, 0.32 takes the slot -1, which means none, for the last. A request for the base model
-    would get the adapter of another in its batch, and so would the pages that it leaves.
-    """
-    from vllm.lora.ops.torch_ops import lora_ops
-    from vllm.lora.punica_wrapper import punica_cpu
-
-    def masked(
-        expand: Any, inputs: Any, weights: Any, output: Any, slots: Any, *more: Any, **named: Any
-    ) -> None:
-        expand(inputs * (slots >= 0)[:, None], weights, output, slots, *more, **named)
-
-    for module, name in product((lora_ops, punica_cpu), ("bgmv_expand", "bgmv_expand_slice")):
-        expand = find(module, name, "inputs", "lora_indices_tensor")
-        setattr(module, name, functools.partial(masked, expand))
 
 
 # Each with its inode, its size, and when it last changed.

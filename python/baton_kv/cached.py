@@ -13,8 +13,8 @@ from blake3 import blake3
 from vllm.v1.request import Request
 
 from .cuts import Groups, Kind
+from .failures import guarded
 from .hooks import find, on_new_blocks
-from .params import JOB_PREFIX
 
 # Of the gateway's blocks. `crates/protocol/src/blocks.rs` names them.
 NAMED_TOKENS = 16
@@ -28,12 +28,15 @@ def mark_of(image: str) -> int:
     return int(image[-8:], 16)
 
 
-def label(request: Request, end: int, group: int) -> int | None:
+def label_blocks_of(job: Request) -> None:
     """A job's `cache_salt` is the name of its first block, and each next name follows from the last."""
-    if not request.request_id.startswith(JOB_PREFIX) or end % NAMED_TOKENS:
+    _chains[job] = [bytes.fromhex(job.cache_salt or "")]
+
+
+def label(request: Request, end: int, group: int) -> int | None:
+    """Only a worker's jobs have labels."""
+    if (chain := _chains.get(request)) is None or end % NAMED_TOKENS:
         return None
-    if (chain := _chains.get(request)) is None:
-        chain = _chains[request] = [bytes.fromhex(request.cache_salt or "")]
     for start in range(len(chain) * NAMED_TOKENS, end, NAMED_TOKENS):
         ids = array("I", request.all_token_ids[start : start + NAMED_TOKENS])
         for it in request.mm_features:
@@ -59,11 +62,7 @@ class Cached:
 
         def cache_full_blocks(**named: Any) -> None:
             cache(**named)
-            request, table, first, last, group = map(named.__getitem__, names)
-            for place in range(first, last):
-                if table[place].block_hash is not None:
-                    end = (place + 1) * named["block_size"]
-                    self._changed[False][table[place].block_id] = label(request, end, group)
+            self._label(*map(named.__getitem__, names), named["block_size"])
 
         blocks.cache_full_blocks = cache_full_blocks
         on_new_blocks(blocks, lambda ids: self._changed[False].update(dict.fromkeys(ids)))
@@ -88,3 +87,12 @@ class Cached:
                 slots.clear()
         self._emptied.clear()
         return reports
+
+    @guarded()
+    def _label(
+        self, request: Request, table: Any, first: int, last: int, group: int, block_tokens: int
+    ) -> None:
+        for place in range(first, last):
+            if table[place].block_hash is not None:
+                end = (place + 1) * block_tokens
+                self._changed[False][table[place].block_id] = label(request, end, group)

@@ -9,7 +9,8 @@ from typing import Any
 
 from vllm.v1.request import Request, RequestStatus
 
-from .hooks import find
+from .failures import guarded
+from .hooks import clip_chunks, find
 
 
 class Chunks:
@@ -26,10 +27,6 @@ class Chunks:
         self._lacked_blocks = False
         # For an adapter in the batch, or in the cache that holds an image until it has been computed.
         self._lacked_room = False
-        # It has this name from 0.36 on.
-        name = "_clip_prefill_chunk_end"
-        name = name if hasattr(scheduler, name) else "_reserve_prefill_lookahead"
-        clip = find(scheduler, name, "request", "num_computed_tokens", "num_new_tokens")
         is_ready = find(scheduler, "_handle_blocked_waiting_request", "request")
         plan = find(scheduler, "schedule")
         allocate = find(scheduler.kv_cache_manager, "allocate_slots")
@@ -44,6 +41,7 @@ class Chunks:
         step = getattr(scheduler, "prefill_chunk_alignment", 1)
         step = scheduler.block_size if is_recurrent else step
 
+        @guarded(0)
         def clip_chunk(request: Request, computed: int, wanted: int) -> Any:
             if request in self._held and request.status == RequestStatus.RUNNING:
                 return 0
@@ -79,7 +77,7 @@ class Chunks:
                 self._allowed[request] = max(0, self._allowed[request] - tokens)
             return output
 
-        setattr(scheduler, name, clip_chunk)
+        clip = clip_chunks(scheduler, clip_chunk)
         scheduler.encoder_cache_manager.can_allocate = can_allocate
         scheduler._handle_blocked_waiting_request = lambda it: self._may_join(it) and is_ready(it)
         scheduler.kv_cache_manager.allocate_slots, scheduler.schedule = allocate_slots, schedule
@@ -112,13 +110,14 @@ class Chunks:
         is_in_the_way = self._lacked_blocks or (self._lacked_room and takes_room)
         return is_in_the_way or (is_full and any(map(self._may_run, others)))
 
-    def take_ended(self) -> list[tuple[Request, dict[str, object]]]:
-        """The prompts whose chunks have ended since the last call, each with its event."""
+    def take_ended(self) -> list[Request]:
+        """The prompts whose chunks have ended since the last call."""
         ended = [it for it in self._under_way if not (self._allowed[it] or it.num_in_flight_tokens)]
         ended = [it for it in ended if not it.is_finished()]
         self._under_way.difference_update(ended)
-        return [(it, {"Computed": _progress(it)}) for it in ended]
+        return ended
 
+    @guarded(False)
     def _may_join(self, request: Request) -> bool:
         """vLLM counts only the adapters of this step, and would end if a later one had too many."""
         if not self._may_run(request):
@@ -130,10 +129,6 @@ class Chunks:
         self._lacked_room |= not has_room
         return has_room
 
+    @guarded(False)
     def _may_run(self, request: Request) -> bool:
         return request not in self._allowed or 0 not in (self._allowed[request], self._lent)
-
-
-def _progress(request: Request) -> dict[str, int]:
-    cached_tokens = request.prefill_stats.num_cached_tokens if request.prefill_stats else 0
-    return {"tokens": request.num_computed_tokens, "cached_tokens": cached_tokens}

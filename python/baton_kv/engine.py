@@ -10,7 +10,8 @@ from typing import Any
 from vllm.platforms import current_platform
 from vllm.v1.request import Request, RequestStatus
 
-from .hooks import fail, find
+from .failures import ENGINE, fail, guarded
+from .hooks import find
 
 
 def end_on_arrival(
@@ -22,10 +23,11 @@ def end_on_arrival(
     """
     add, send = find(core, "add_request", "request"), find(core, "_send_abort_outputs")
 
+    @guarded()
     def add_request(request: Request, *arguments: Any, **named: Any) -> None:
         add(request, *arguments, **named)
         if is_refused(request):
-            fail(core, request.request_id)
+            fail(request, ENGINE)
         elif is_done(request):
             send(core.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED))
 
@@ -41,6 +43,7 @@ def preempt_requests(
     """
     plan = find(scheduler, "schedule")
     preempt = find(scheduler, "_preempt_request", "request", "timestamp")
+    is_paused = guarded(False)(is_paused)
 
     def schedule(*arguments: Any, **named: Any) -> Any:
         for request in [it for it in reversed(scheduler.running) if is_paused(it)]:

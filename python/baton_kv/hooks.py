@@ -45,7 +45,9 @@ def render_every_prompt() -> None:
 
 
 def refuse_fatal_prompts() -> None:
-    """On a CPU, vLLM's Gated DeltaNet ends the engine if a prompt has only one token."""
+    """Those that would end the engine inside a step, where no guard can help. Both vLLM's API server
+    and the engine link check a request here.
+    """
     from vllm.exceptions import VLLMValidationError
     from vllm.v1.engine.input_processor import InputProcessor
 
@@ -54,13 +56,23 @@ def refuse_fatal_prompts() -> None:
     @functools.wraps(process)
     def process_inputs(processor: Any, *arguments: Any, **named: Any) -> Any:
         request, config = process(processor, *arguments, **named), processor.vllm_config
-        is_short = has_connector(config) and len(request.prompt_token_ids or ()) == 1
-        is_gated_delta = hasattr(config.model_config.hf_text_config, "linear_conv_kernel_dim")
-        if is_short and is_gated_delta and config.device_config.device_type == "cpu":
-            raise VLLMValidationError("on a CPU, this model needs a prompt of at least two tokens")
+        if has_connector(config) and (why := _why_fatal(request, config)):
+            raise VLLMValidationError(why)
         return request
 
     InputProcessor.process_inputs = process_inputs  # type: ignore[method-assign, assignment]
+
+
+def _why_fatal(request: Any, config: Any) -> str | None:
+    is_gated_delta = hasattr(config.model_config.hf_text_config, "linear_conv_kernel_dim")
+    is_short = len(request.prompt_token_ids or ()) == 1
+    if is_short and is_gated_delta and config.device_config.device_type == "cpu":
+        return "on a CPU, this model needs a prompt of at least two tokens"
+    # The only check that `AsyncLLM.add_request` makes itself. That one overlooks a count of 0.
+    is_scored = getattr(request.sampling_params, "prompt_logprobs", None) is not None
+    if is_scored and config.cache_config.kv_sharing_fast_prefill:
+        return "with --kv-sharing-fast-prefill, a prompt's log-probabilities would be wrong"
+    return None
 
 
 def cache_no_grammars() -> None:
@@ -143,6 +155,7 @@ def on_calls(
 
     call = find(EngineCoreProc, "collective_rpc", "method", "args", "kwargs")
     find(EngineCoreProc, "_send_error_outputs_to_client")
+    find(EngineCoreProc, "reset_encoder_cache")
     find(KVCacheManager, "evict_blocks")
 
     def collective_rpc(
@@ -152,9 +165,11 @@ def on_calls(
             return [attach(core)]
         if method in HARMLESS_CALLS.split():
             return call(core, method, timeout, args, kwargs)
-        fail(core, None)
+        _fail_every_request(core)
         manager = core.scheduler.kv_cache_manager
         manager.evict_blocks(set(range(manager.kv_cache_config.num_blocks)))
+        # The ranks drop their images' embeddings with their weights, and the scheduler would not know.
+        core.reset_encoder_cache()
         began, read_since = time.time(), None
         try:
             results = call(core, method, timeout, args, kwargs)
@@ -171,15 +186,24 @@ def has_connector(config: Any) -> bool:
     return getattr(config.kv_transfer_config, "kv_connector", None) == "BatonConnector"
 
 
-def fail(core: Any, id: str | None) -> None:
-    """Ends that request, or all of them, with an error that is the engine's."""
+def _fail_every_request(core: Any) -> None:
     from vllm.v1.request import RequestStatus
 
     from .failures import ENGINE, explain
 
-    for request in core.scheduler.finish_requests(id, RequestStatus.FINISHED_ERROR):
+    for request in core.scheduler.finish_requests(None, RequestStatus.FINISHED_ERROR):
         explain(request, ENGINE)
         core._send_error_outputs_to_client([request.request_id], request.client_index)
+
+
+def clip_chunks(scheduler: Any, own: Callable[[Any, int, int], Any]) -> Callable[..., Any]:
+    """Replaces the scheduler's last word on how many of a request's tokens a step has, and returns that."""
+    # It has this name from 0.36 on.
+    name = "_clip_prefill_chunk_end"
+    name = name if hasattr(scheduler, name) else "_reserve_prefill_lookahead"
+    clip = find(scheduler, name, "request", "num_computed_tokens", "num_new_tokens")
+    setattr(scheduler, name, own)
+    return clip
 
 
 def find(owner: object, name: str, *parameters: str) -> Callable[..., Any]:

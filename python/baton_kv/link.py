@@ -21,13 +21,13 @@ from queue import SimpleQueue
 from threading import Thread
 from typing import Any
 
-from vllm.v1.engine import EngineCoreOutputs, EngineCoreRequestType
+from vllm.v1.engine import EngineCoreOutput, EngineCoreOutputs, EngineCoreRequestType
 from vllm.v1.request import Request, RequestStatus
 
 from .adapters import Adapters
-from .cached import Cached
+from .cached import Cached, label_blocks_of
 from .chunks import Chunks
-from .failures import fault
+from .failures import fault, guarded
 from .hooks import ADAPTERS, LISTEN, find
 from .jobs import IMAGES, Event, Inputs, Unprepared, events_of
 from .promises import Promises
@@ -170,7 +170,7 @@ class Links:
         match order:
             case {"job": job, "start": body, "chunk": chunk}:
                 try:
-                    self._call(self._add, link, job, self._inputs.prepare(body, tokens), chunk)
+                    self._begin(link, job, self._inputs.prepare(body, tokens), chunk)
                 except Unprepared as error:
                     link.send({"Step": [(job, *error.args)]}, [])
                 except Exception as error:  # noqa: BLE001 - as in vLLM, it fails only its own request
@@ -198,10 +198,15 @@ class Links:
 
     def _call_with_request(self, link: Link, job: int, act: Callable[[Request], None]) -> None:
         """The job may have ended meanwhile."""
-        self._call(lambda: act(link.requests[job]) if job in link.requests else None)
+        self._call(lambda: _guard(link.requests[job], act) if job in link.requests else None)
 
-    def _add(self, link: Link, job: int, request: Request, chunk: int | None) -> None:
+    def _begin(self, link: Link, job: int, request: Request, chunk: int | None) -> None:
+        """The job is known before the engine's thread sees it, so that any failure there is reported."""
+        label_blocks_of(request)
         link.requests[job], self._jobs[request.request_id] = request, (link, job)
+        self._call_with_request(link, job, lambda it: self._add(it, chunk))
+
+    def _add(self, request: Request, chunk: int | None) -> None:
         if chunk is not None:
             self._chunks.allow(request, chunk)
         # It belongs to no wave, so a data-parallel engine that is idle wakes the others.
@@ -217,24 +222,24 @@ class Links:
 
     def _spare(self, link: Link, job: int, start: int) -> None:
         if request := dict(link.ended).get(job):
-            self._set_spare(request, start)
+            _guard(request, lambda it: self._set_spare(it, start))
 
     def _stop(self, request: Request) -> None:
-        self._forget(request.request_id)
+        self._forget(request)
         finish = self._core.scheduler.finish_requests
         self._core._send_abort_outputs(finish(request.request_id, RequestStatus.FINISHED_ABORTED))
 
-    def _forget(self, id: str) -> None:
-        link, job = self._jobs.pop(id)
-        link.ended.append((job, link.requests[job]))
-        self._chunks.remove(link.requests.pop(job))
+    def _forget(self, request: Request) -> None:
+        self._chunks.remove(request)
+        link, job = self._jobs.pop(request.request_id)
+        link.ended.append((job, link.requests.pop(job)))
 
     def _close(self, link: Link) -> None:
         self._links.remove(link)
         link.frames.put(None)
         self._chunks.lend(None)
         for request in [*link.requests.values()]:
-            self._stop(request)
+            _guard(request, self._stop)
 
     def _take(self, step: EngineCoreOutputs) -> None:
         # From 0.36 on, a step has all of its log-probabilities in one array.
@@ -249,20 +254,39 @@ class Links:
                 for token in output.new_token_ids:
                     link.words += job & 0xFFFFFFFF, job >> 32, token
                 continue
-            rows = packed.slice_request(place) if packed else getattr(output, "new_logprobs", None)
-            link.events += ((job, it) for it in events_of(link.requests[job], output, rows))
-            if output.finish_reason is not None:
-                self._forget(output.request_id)
+            self._take_events(link.requests[job], output, packed, place)
+
+    @guarded()
+    def _take_events(
+        self, request: Request, output: EngineCoreOutput, packed: Any, place: int
+    ) -> None:
+        link, job = self._jobs[request.request_id]
+        rows = packed.slice_request(place) if packed else getattr(output, "new_logprobs", None)
+        events = events_of(request, output, rows)
+        if output.finish_reason is not None:
+            self._forget(request)
+        link.events += ((job, it) for it in events)
+
+    @guarded()
+    def _take_progress(self, request: Request) -> None:
+        link, job = self._jobs[request.request_id]
+        cached_tokens = request.prefill_stats.num_cached_tokens if request.prefill_stats else 0
+        progress = {"tokens": request.num_computed_tokens, "cached_tokens": cached_tokens}
+        link.events.append((job, {"Computed": progress}))
 
     def _report(self) -> None:
-        for request, event in self._chunks.take_ended():
-            link, job = self._jobs[request.request_id]
-            link.events.append((job, event))
+        for request in self._chunks.take_ended():
+            self._take_progress(request)
         reports = self._cached.take_reports()
         for link in self._links:
             for report in reports:
                 link.send(report, [])
             link.flush()
+
+
+@guarded()
+def _guard(request: Request, act: Callable[[Request], object]) -> None:
+    act(request)
 
 
 def _knows_the_secret(peer: socket.socket, reader: BufferedIOBase) -> bool:

@@ -12,6 +12,7 @@ from typing import Any
 
 from vllm.v1.engine import EngineCoreRequest
 
+from .failures import guarded
 from .hooks import find
 from .params import LOGGED
 
@@ -74,9 +75,13 @@ def _tell_the_sampler(worker: Any) -> None:
         return
     add = find(batch, "add_request", "request")
 
+    @guarded()
+    def restore_output(id: str, state: Any) -> None:
+        if state.sampling_params and not state.output_token_ids:
+            state.output_token_ids += (state.sampling_params.extra_args or {}).get(LOG, [])
+
     def add_request(request: Any) -> Any:
-        if request.sampling_params and not request.output_token_ids:
-            request.output_token_ids += (request.sampling_params.extra_args or {}).get(LOG, [])
+        restore_output(request.req_id, request)
         return add(request)
 
     batch.add_request = add_request

@@ -3,17 +3,18 @@
 The connector alone does not load this.
 """
 
-import logging
 from collections import deque
-from collections.abc import Callable
 from functools import cache
 from threading import Lock
 from typing import Any, NamedTuple
+from weakref import ref
 
 import numpy
+from vllm.v1.request import Request
 from vllm.v1.structured_output.backend_types import StructuredOutputGrammar
 from xgrammar import TokenizerInfo
 
+from .failures import bad_grammar, guarded
 from .grammars import (
     Compiler,
     Grammar,
@@ -65,11 +66,33 @@ class Answer(StructuredOutputGrammar):
         first = State(reasoning.first_thought() if reasoning else None, (0,) * len(matchers))
         self._states = deque([first], STATES_KEPT)
         self._has_failed = False
+        self._request: ref[Request] | None = None
 
+    @property
+    def request(self) -> Request | None:
+        """Whom an error here fails. The reference is weak, since the request holds its grammar."""
+        return self._request() if self._request else None
+
+    def of(self, request: Request) -> "Answer":
+        self._request = ref(request)
+        return self
+
+    def _fail(self, *_: object) -> bool:
+        """A matcher has met one of its limits, say. It would then allow only the end."""
+        self._has_failed = True
+        return False
+
+    def _fail_mask(self, bitmask: Any, batch_index: int) -> None:
+        """The sampler must draw something. Whatever it is will be refused."""
+        self._fail()
+        self._fill(bitmask[batch_index], self._ends_mask)
+
+    @guarded(_fail, bad_grammar)
     def accept_tokens(self, request_id: str, tokens: list[int]) -> bool:
         """vLLM fails the request if this is false."""
         return all(self.is_terminated() or self._take(it) for it in tokens)
 
+    @guarded(lambda *_: [], bad_grammar)
     def validate_tokens(self, tokens: list[int]) -> list[int]:
         count = 0
         while count < len(tokens) and not self.is_terminated() and self._take(tokens[count]):
@@ -77,41 +100,36 @@ class Answer(StructuredOutputGrammar):
         self.rollback(count)
         return tokens[:count]
 
+    @guarded(_fail, bad_grammar)
     def rollback(self, num_tokens: int) -> None:
         latest = self._states[-1]
         for _ in range(num_tokens):
             self._states.pop()
         for matcher, now, then in zip(self._matchers, latest.taken, self._states[-1].taken):  # noqa: B905
             if now > then:
-                self._guarded(lambda: matcher.give_back(now - then))  # noqa: B023
+                matcher.give_back(now - then)
 
+    @guarded(_fail_mask, bad_grammar)
     def fill_bitmask(self, bitmask: Any, batch_index: int) -> None:
-        mask = self._guarded(self._mask)
-        if mask is None or not mask.any():
-            # The sampler must draw something. Whatever it is will be refused.
-            self._has_failed, mask = True, self._ends_mask
-        row = bitmask[batch_index].numpy()
-        row[:] = mask
-        # If its first zero is past the last token, xgrammar's kernel for CPU writes past the logits.
-        row[-1] |= self._padding
+        if self._has_failed or not (mask := self._mask()).any():
+            raise ValueError("it allows no next token")
+        self._fill(bitmask[batch_index], mask)
 
+    @guarded(_fail, bad_grammar)
     def is_terminated(self) -> bool:
         return self._states[-1].has_ended
 
     def reset(self) -> None:
         raise NotImplementedError("vLLM never resets a grammar")
 
-    def _guarded(self, call: Callable[[], Any]) -> Any:
-        """Returns `None` if a matcher has met one of its limits. It would then allow only the end."""
-        try:
-            return None if self._has_failed else call()
-        except ValueError as error:
-            logging.getLogger("vllm.baton").error("A grammar has failed its request: %s", error)
-            self._has_failed = True
-            return None
+    def _fill(self, row: Any, mask: Any) -> None:
+        row = row.numpy()
+        row[:] = mask
+        # If its first zero is past the last token, xgrammar's kernel for CPU writes past the logits.
+        row[-1] |= self._padding
 
     def _take(self, token: int) -> bool:
-        if state := self._guarded(lambda: self._after(token)):
+        if state := None if self._has_failed else self._after(token):
             self._states.append(state)
         return bool(state)
 
@@ -171,7 +189,7 @@ def enforce_grammars(manager: Any) -> None:
         spaces_max = 0 if config.structured_outputs_config.disable_any_whitespace else None
         return Compiler((texts + [b""] * size)[:size], spaces_max), special_names(tokenizer)
 
-    def create_grammar(request: Any, *_: Any) -> Answer:
+    def create_grammar(request: Any) -> Answer:
         with loading:
             compiler, specials = load()
         state, params = request.structured_output_request, request.sampling_params
@@ -190,7 +208,7 @@ def enforce_grammars(manager: Any) -> None:
         named_ids |= specials_named(text, specials) if kind == "structural_tag" else set()
         return Answer(matchers, reasoning, compiler.tokens, ends, specials.keys() - named_ids)
 
-    manager._create_grammar = create_grammar
+    manager._create_grammar = lambda request, *_: create_grammar(request).of(request)
 
 
 def _grammar_of(option: Any, text: str) -> Grammar:

@@ -19,7 +19,7 @@ WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample", "baton_holder", "
 WORKERS_KEYS |= {"baton_stream", "baton_tenant", "baton_pauses", "baton_yields_to"}
 WORKERS_KEYS |= {"baton_batch", "baton_weight", "baton_promise", LOGGED}
 
-# Of the ids of the requests that come over the engine link. The API server begins its own otherwise.
+# Of the ids of the requests that come over the engine link. A client may choose such an id too.
 JOB_PREFIX = "baton-job-"
 
 # The sidecar parses the address.

@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 
 from vllm.v1.request import Request
 
+from .failures import guarded
+
 
 class Account(NamedTuple):
     """A tenant's streams of one class."""
@@ -62,7 +64,7 @@ class Pauses:
             return False
         if any(self._is_beginning(it) for it in self._yielding.get(request, ())):
             return True
-        yields = any(request in others for others in self._yielding.values())
+        yields = any(request in its and not it.is_finished() for it, its in self._yielding.items())
         return yields and self._has_drawn(request)
 
     def sort_by_claim(self, running: list[Request]) -> None:
@@ -89,7 +91,9 @@ class Pauses:
     def _has_drawn(self, request: Request) -> bool:
         return request.num_output_tokens > self._logged.get(request, 0)
 
+    @guarded(False)
     def _is_beginning(self, request: Request) -> bool:
         """Its status would not do: a full batch keeps vLLM from looking at its grammar again."""
         outputs = request.structured_output_request
-        return not self._has_drawn(request) and (outputs is None or outputs.grammar is not None)
+        has_grammar = outputs is None or outputs.grammar is not None
+        return has_grammar and not (self._has_drawn(request) or request.is_finished())

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from .copies import Fetch, Loading, Saving
 from .copy import Copier
 from .cuts import Block
+from .failures import guarded
 from .params import Holder
 from .sidecar import Supervisor, log
 
@@ -39,6 +40,7 @@ class Search:
     """Asks a rank to pin as many of these pages as it can find, from the first on."""
 
     number: int
+    request: str
     names: list[str]
     holder: Holder | None
     # It then pins none, and asks only which of them are in the rank's own pool.
@@ -81,6 +83,12 @@ class Rank:
     def save(self, blocks: dict[str, Block], changing: set[Block], is_optional: bool) -> None:
         self.saving.begin(self.supervisor.sidecar, blocks, changing, is_optional)
 
+    def _fail_load(self, load: Load | PrefixLoad) -> None:
+        """vLLM keeps its blocks until it is told that their load has ended."""
+        self._loads.setdefault(load.request, [])
+        self._failed.add(load.request)
+
+    @guarded(_fail_load)
     def begin(self, load: Load) -> None:
         sidecar, pages, promise = self.supervisor.sidecar, len(load.names), load.promise
         source = load.sources[self.number] if load.sources else ""
@@ -91,8 +99,13 @@ class Rank:
         for first in range(0, pages, size):
             piece = slice(first, first + size)
             fetch = Fetch(sidecar, *ask(load.names[piece], source, promise))
-            self._load(load.request, fetch, [*enumerate(load.blocks[piece])])
+            try:
+                self._load(load.request, fetch, [*enumerate(load.blocks[piece])])
+            except Exception:
+                sidecar.release(fetch.id)
+                raise
 
+    @guarded()
     def search(self, search: Search) -> None:
         sidecar, it = self.supervisor.sidecar, search.holder
         holder = it and {"address": it.sources[self.number], "wait_ms": it.wait_ms}
@@ -109,15 +122,18 @@ class Rank:
         found = {number: [] if it.exception() else it.result().ids for number, it in ended.items()}
         return [(n, [i for i, id in enumerate(ids) if id is not None]) for n, ids in found.items()]
 
+    @guarded(_fail_load)
     def load_prefix(self, load: PrefixLoad) -> None:
         """From here on it is a fetch that has arrived."""
-        self._load(load.request, self._searches.pop(load.search), load.copies)
+        self._load(load.request, self._searches[load.search], load.copies)
+        del self._searches[load.search]
 
     def drop_search(self, number: int) -> None:
         self._unreported_searches.discard(number)
         if search := self._searches.pop(number, None):
             search.sidecar.release(search.id)
 
+    @guarded()
     def prove(self, sample: Load) -> None:
         """Fetches its page and drops it. That ends on a thread of its own, as no step may follow."""
         sidecar = self.supervisor.sidecar

@@ -15,6 +15,7 @@ from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request, RequestStatus
 
 from .cuts import Block, Groups, Kind, Page, blocks_of, reads_no_cache
+from .failures import guarded, is_failing
 from .hooks import on_new_blocks
 from .names import Names
 
@@ -135,21 +136,35 @@ class Saves:
         orders = self._orders
         self._save_offers(step, orders)
         for id, count in step.num_scheduled_tokens.items():
-            if (prompt := self._prompts.get(id)) and prompt.cut and not prompt.is_staged:
-                self._save_chunk(prompt, count, orders)
-            if answer := self._answers.get(id):
-                self._save_answer(answer, count, orders)
-            if stream := self._streams.get(id):
-                self._clear_partial_blocks(stream, count, stream.num_computed_tokens + count)
+            sequence = self._prompts.get(id) or self._answers.get(id)
+            request = sequence.request if sequence else self._streams.get(id)
+            # An error may have kept one of its blocks from being cleared.
+            if request and not is_failing(request):
+                self._save_step(request, count, orders)
         moves, self._moves = self._moves, []
-        for it, cut in moves:
-            # It may have ended or been preempted since, or have had drafts rejected.
-            if it.request.status == RequestStatus.RUNNING and self._is_at(it.request, cut):
-                orders.early |= self._blocks(it, self._groups.pages(0, cut))
+        for sequence, cut in moves:
+            if not is_failing(sequence.request):
+                self._save_move(sequence, cut, orders)
         for name in orders.needed.keys() & orders.optional.keys():
             del orders.optional[name]
         self._orders = SaveOrders()
         return orders
+
+    @guarded()
+    def _save_step(self, request: Request, count: int, orders: SaveOrders) -> None:
+        id = request.request_id
+        if (prompt := self._prompts.get(id)) and prompt.cut and not prompt.is_staged:
+            self._save_chunk(prompt, count, orders)
+        if answer := self._answers.get(id):
+            self._save_answer(answer, count, orders)
+        if id in self._streams:
+            self._clear_partial_blocks(request, count, request.num_computed_tokens + count)
+
+    @guarded()
+    def _save_move(self, move: _Sequence, cut: int, orders: SaveOrders) -> None:
+        # It may have ended or been preempted since, or have had drafts rejected.
+        if move.request.status == RequestStatus.RUNNING and self._is_at(move.request, cut):
+            orders.early |= self._blocks(move, self._groups.pages(0, cut))
 
     def _save_chunk(self, prompt: _Prompt, count: int, orders: SaveOrders) -> None:
         groups, request, cut = self._groups, prompt.request, prompt.cut
@@ -211,13 +226,18 @@ class Saves:
                 orders.changing.add(it.block)
         self._offers = []
         for id, offers in offered.items() if self.keeps_checkpoints else ():
-            sequence = self._prompts.get(id) or self._answers.get(id)
-            for group, block, end in offers:
-                if sequence and end == self._groups.aligned(end):
-                    hash = sequence.request.block_hashes[end // pool.hash_block_size - 1]
-                    name = sequence.names.of(Page(end, group, 0, 0))
-                    key = make_block_hash_with_group_id(hash, group)
-                    self._offers.append(_Offer(name, (group, block), key))
+            if sequence := self._prompts.get(id) or self._answers.get(id):
+                self._keep_offers(sequence, offers)
+
+    @guarded()
+    def _keep_offers(self, sequence: _Sequence, offers: list[tuple[int, int, int]]) -> None:
+        hash_tokens = self._manager.block_pool.hash_block_size
+        for group, block, end in offers:
+            if end == self._groups.aligned(end) and sequence.names.reach(end):
+                hash = sequence.request.block_hashes[end // hash_tokens - 1]
+                name = sequence.names.of(Page(end, group, 0, 0))
+                key = make_block_hash_with_group_id(hash, group)
+                self._offers.append(_Offer(name, (group, block), key))
 
     def _settled_tokens(self, request: Request) -> int:
         """How many known tokens its blocks hold, once the steps that are under way have run."""

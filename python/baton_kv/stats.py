@@ -32,7 +32,8 @@ def count_jobs(processor: Any) -> None:
 
     def process_outputs(outputs: list[Any], at: float, step: Any, **named: Any) -> Any:
         for output in outputs if step else ():
-            if output.request_id.startswith(JOB_PREFIX):
+            id = output.request_id
+            if id.startswith(JOB_PREFIX) and id not in processor.request_states:
                 count(output, at, step)
         return process(outputs, at, step, **named)
 

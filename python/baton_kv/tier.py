@@ -38,6 +38,7 @@ class _Search:
 
 @dataclass
 class _Prompt:
+    request: Request
     names: Names
     holder: Holder | None
     # How many tokens vLLM had when the searches began, and where they have put the cut.
@@ -58,7 +59,7 @@ class Tier:
         self._orders = TierOrders()
 
     def add(self, request: Request, names: Names, holder: Holder | None) -> None:
-        self._prompts[request.request_id] = _Prompt(names, holder)
+        self._prompts[request.request_id] = _Prompt(request, names, holder)
 
     def remove(self, request: Request) -> None:
         if prompt := self._prompts.pop(request.request_id, None):
@@ -156,7 +157,8 @@ class Tier:
             {it: i for i, it in enumerate(pages)}, self._ranks
         )
         prompt.searches.append(number)
-        self._orders.searches.append(Search(number, names, prompt.holder, is_probe))
+        id = prompt.request.request_id
+        self._orders.searches.append(Search(number, id, names, prompt.holder, is_probe))
         while search.ranks_left:
             yield
         if is_probe:

@@ -369,6 +369,17 @@ def test_a_decode_encodes_an_image_again_once_a_preemption_has_lost_its_blocks(r
     wait_until(was_preempted, "an answer was preempted")
 
 
+def test_an_image_may_come_again_after_a_reload_of_weights(rig: Rig) -> None:
+    request = salted(about(image(picture(15))))
+    assert rig.handed_off(request) == "right"
+    for vllm in rig.fleet.engines:
+        HTTP.post(
+            f"{vllm.url}/collective_rpc", json={"method": "reload_weights"}
+        ).raise_for_status()
+    assert rig.handed_off(request) == "right"
+    rig.expect([Stream(plainly(request)).insist(rig.apis)])
+
+
 def test_an_answer_keeps_its_images_and_its_version_of_an_adapter_when_its_decode_dies(
     rig: Rig,
 ) -> None:

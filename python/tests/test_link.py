@@ -1,6 +1,5 @@
 """The engine's side of the link, for every kind of cache, on vLLM's real scheduler. See `toy_engine.py`."""
 
-import itertools
 import random
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,9 +12,8 @@ from vllm.lora.request import LoRARequest
 from vllm.v1.request import Request
 
 from baton_kv import engine as orders
-from baton_kv.cached import Cached, label
+from baton_kv.cached import Cached, label, label_blocks_of
 from baton_kv.chunks import Chunks
-from baton_kv.params import JOB_PREFIX
 from baton_kv.secret import proofs
 
 BLOCKS = 120
@@ -29,11 +27,12 @@ class Attached:
         orders.preempt_requests(engine.scheduler, self.chunks.gives_way, len)
         self.blocks = engine.scheduler.kv_cache_manager.block_pool
         self.cached = engine.connector._cached = Cached(self.blocks, engine.connector.groups)
-        engine._numbers = (f"{JOB_PREFIX}{it}" for it in itertools.count())
         self.slots: dict[bool, dict[int, int | None]] = {False: {}, True: {}}
 
     def start(self, tokens: list[int]) -> Request:
-        return self.engine.add(tokens, 1, random.randbytes(16).hex(), do_remote_decode=True)
+        job = self.engine.add(tokens, 1, random.randbytes(16).hex(), do_remote_decode=True)
+        label_blocks_of(job)
+        return job
 
     def advance(self, request: Request, tokens: int) -> None:
         self.chunks.allow(request, tokens)

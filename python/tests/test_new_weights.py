@@ -68,6 +68,20 @@ def test_an_adapter_that_is_replaced_in_place_gets_no_page_of_the_old_one(
     assert served(fleet, router, salted(request)) == "right"
 
 
+def test_a_prompt_is_scored_beside_other_streams_as_it_is_alone(fleet: Fleet) -> None:
+    def scores() -> list[float]:
+        body = {"model": "model", "prompt": [*range(100, 120)], "max_tokens": 1}
+        reply = HTTP.post(f"{vllm.url}/v1/completions", json=body | {"echo": True, "logprobs": 0})
+        return reply.raise_for_status().json()["choices"][0]["logprobs"]["token_logprobs"][1:]
+
+    vllm = fleet.engines[0]
+    alone, long = scores(), user(0, max_tokens=500, ignore_eos=True, stream=True)
+    with HTTP.stream("POST", f"{vllm.url}/v1/chat/completions", json=long) as stream:
+        next(lines := stream.iter_lines())
+        assert scores() == pytest.approx(alone, abs=1e-3)
+        assert next(lines) is not None
+
+
 def test_a_reset_of_the_prefix_cache_renames_the_pages(fleet: Fleet) -> None:
     def salt() -> object:
         return prefill_half(fleet.engines[0], user(0))["kv_transfer_params"]["baton_salt"]

@@ -15,6 +15,8 @@ from gateway import CITY, engine
 from link import Link
 from scenarios import last_tokens_only
 
+from baton_kv.params import JOB_PREFIX
+
 
 @pytest.fixture(scope="module")
 def vllm(logs: Path) -> Iterator[Vllm]:
@@ -60,6 +62,12 @@ def test_the_parameters_cannot_replace_a_prompt(vllm: Vllm, judge: Judge) -> Non
     handed_on = prefill_half(vllm, short(0))["kv_transfer_params"]
     requests = [short(0) | {"kv_transfer_params": it | forged} for it in ({}, handed_on)]
     judge.expect([ask(vllm, it) for it in requests])
+
+
+def test_a_client_may_choose_an_id_like_a_workers(vllm: Vllm) -> None:
+    body = {"model": "model", "input": "word " * 30, "max_output_tokens": 1}
+    body |= {"request_id": f"{JOB_PREFIX}1", "kv_transfer_params": {"do_remote_decode": True}}
+    assert HTTP.post(f"{vllm.url}/v1/responses", json=body).status_code == 200
 
 
 def test_an_answer_follows_its_grammar(vllm: Vllm) -> None:

@@ -19,6 +19,7 @@ from baton_kv.versions import VERSIONS
 ON_EVERY_VERSION = ["test_one_vllm.py", "test_layout.py", "test_grammars.py"]
 ON_EVERY_VERSION += ["test_reasoning.py", "test_tags.py", "test_values.py", "test_link.py"]
 ON_EVERY_VERSION += [
+    "test_guard.py",
     "test_served_models.py",
     "test_cuts.py::test_every_length_cold_warm_and_extended",
 ]

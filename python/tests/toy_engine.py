@@ -12,7 +12,7 @@ import os
 import random
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
 from typing import Any
@@ -171,6 +171,9 @@ class Engine:
         ]
         self._numbers, self._under_way = itertools.count(), deque[Any]()
         self._tokens: dict[str, list[int]] = {}
+        # What it draws from, and who gets each step's outputs.
+        self.vocabulary: Sequence[int] = range(3, 40_003)
+        self.put_outputs: Callable[[Any], object] = len
         self.handles: dict[str, Any] = {}
         # How many tokens of each request it has computed, and the blocks of each step's saves.
         self.computed: dict[str, int] = {}
@@ -189,7 +192,7 @@ class Engine:
         id = str(next(self._numbers))
         request = Request(id, [*tokens], sampling, None, cache_salt=salt, block_hasher=self._hasher)
         self.scheduler.add_request(request)
-        self._tokens[id], self.computed[id] = [*request.all_token_ids], 0
+        self.computed[id] = 0
         return request
 
     def finish(self, *requests: Request) -> None:
@@ -238,14 +241,16 @@ class Engine:
             self._under_way.append((step, self._execute(step)))
         is_idle = not (schedules and step.total_num_scheduled_tokens)
         while len(self._under_way) >= (1 if is_idle else self.depth):
-            for outputs in self.scheduler.update_from_output(*self._under_way.popleft()).values():
-                self.handles |= {it.request_id: it.kv_transfer_params for it in outputs.outputs}
+            for item in self.scheduler.update_from_output(*self._under_way.popleft()).items():
+                self.handles |= {it.request_id: it.kv_transfer_params for it in item[1].outputs}
+                self.put_outputs(item)
         self.causes += self.connector._loads.take_causes()
         if is_idle:
             time.sleep(0.001)
 
     def _execute(self, step: Any) -> ModelRunnerOutput:
         """In the order of vLLM's model runners."""
+        self.scheduler.get_grammar_bitmask(step)
         self.worker.handle_preemptions(step.kv_connector_metadata)
         for block in step.new_block_ids_to_zero or ():
             self.memory[block] = 0
@@ -253,7 +258,9 @@ class Engine:
             self.memory[it.dst_block_id] = self.memory[it.src_block_id]
         work = []
         for id, count in step.num_scheduled_tokens.items():
-            end = self.scheduler.requests[id].num_computed_tokens
+            request = self.scheduler.requests[id]
+            end = request.num_computed_tokens
+            self._tokens.setdefault(id, [*request.all_token_ids])
             tables = self.scheduler.kv_cache_manager.get_block_ids(id)
             work.append((id, tables, range(end - count, end)))
             for layer, table, size in zip(self.layers, tables, self._sizes, strict=True):
@@ -277,7 +284,7 @@ class Engine:
 
     def _forward(self, id: str, tables: Any, positions: range) -> list[int]:
         tokens, read, last = self._tokens[id], [], positions[-1]
-        self.computed[id] += len(positions)
+        self.computed[id] = self.computed.get(id, 0) + len(positions)
         for group, (layer, table, size) in enumerate(
             zip(self.layers, tables, self._sizes, strict=True)
         ):
@@ -298,7 +305,7 @@ class Engine:
             read += [int(self.memory[it]) for it in slots[first:]]
         if last + 1 < len(tokens):
             return []
-        tokens.append(3 + _mix(*read) % 40_000)
+        tokens.append(self.vocabulary[_mix(*read) % len(self.vocabulary)])
         return tokens[-1:]
 
 
