@@ -517,3 +517,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Gateway: one reused IP of `--ids` ended every lease ("a replica ... is in shard")](gateways-exit-when-one-replica-address-is-reused.md)
 - [Tool calls: Anthropic's SDK and LangChain ran half of a broken call](sdks-ran-half-of-a-broken-call.md)
 - [Connector: one request ended a vLLM, in five ways](one-request-ended-a-vllm-in-five-ways.md)
+- [LoRA: an adapter whose files changed while a request waited ended its vLLM](an-adapter-that-changed-on-disk-ended-its-vllm.md)

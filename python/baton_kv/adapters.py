@@ -3,10 +3,13 @@
 vLLM knows an adapter by a name and a path, and reads the path again whenever it has evicted the
 weights. So the engine gives every request an adapter of its own, `NAME@FILES.SETTINGS`. Pages and
 vLLM's prefix cache go by that name, and no rank loads other files under it.
+
+A load that failed inside a step would end the engine. So each is made before its step: see `Loaded`.
 """
 
 import dataclasses
 import functools
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from threading import Lock
@@ -16,15 +19,19 @@ from blake3 import blake3
 from msgspec.structs import replace
 from vllm.lora.request import LoRARequest
 from vllm.lora.utils import get_adapter_absolute_path
+from vllm.v1.request import Request
 
 from .failures import ENGINE, fail, guarded
-from .hooks import find
+from .hooks import clip_chunks, find
 from .media import NAME
 from .sidecar import log
 
 # These settings change no page by more than rounding.
 FREE_TO_DIFFER = """max_loras max_cpu_loras max_lora_rank max_expert_lora_rank default_mm_loras
     fully_sharded_loras specialize_active_lora split_k_reduction"""
+
+# After these calls of the engine's, a rank may have other adapters. A dummy batch removes them all.
+EVICTING_CALLS = "add_lora", "remove_lora", "collective_rpc", "execute_dummy_batch"
 
 
 def digest_of(adapter: LoRARequest) -> int:
@@ -38,22 +45,22 @@ class Adapters:
     def __init__(self, settings: Any) -> None:
         names = {it.name for it in dataclasses.fields(settings)} - {*FREE_TO_DIFFER.split()}
         self._settings = [(it, getattr(settings, it)) for it in sorted(names)]
-        # Each with the folder that its path stood for.
-        self._versions: dict[int, tuple[LoRARequest, str]] = {}
+        self._versions: dict[int, LoRARequest] = {}
         # By the name and path that vLLM's API server gives it.
         self._current: dict[tuple[str, str], LoRARequest] = {}
-        # Those whose files changed before their weights were evicted.
-        self._lost: set[LoRARequest] = set()
+        # None until the engine has had a request.
+        self._loaded: Loaded | None = None
         # Requests are prepared on other threads than the engine's.
         self._lock = Lock()
 
     def by_digest(self, digest: int) -> LoRARequest | None:
-        return self._versions[digest][0] if digest in self._versions else None
+        return self._versions.get(digest)
 
     def announce(self, served: list[tuple[str, str]]) -> dict[str, str]:
         """The names of those that it can serve, by their digests. Each is given with its path."""
         found = ((name, self._current.get((name, path))) for name, path in served)
-        return {str(digest_of(it)): name for name, it in found if it and it not in self._lost}
+        lost = self._loaded.lost if self._loaded else set()
+        return {str(digest_of(it)): name for name, it in found if it and it not in lost}
 
     def stand_between(self, engine: Any) -> None:
         """`engine` is the class of vLLM's engine."""
@@ -63,8 +70,8 @@ class Adapters:
         def add_lora(core: Any, lora_request: LoRARequest) -> Any:
             is_added = add(core, own := self._read(lora_request))
             self._current[lora_request.name, lora_request.path] = own
-            self._lost.discard(own)
-            self._end_requests_of_lost_versions(core)
+            if self._loaded:
+                self._loaded.lost.discard(own)
             return is_added
 
         def preprocess_add_request(core: Any, request: Any) -> Any:
@@ -75,15 +82,24 @@ class Adapters:
                         it.identifier = f"{own.name}:{name['item']}"
             return preprocess(core, request)
 
-        @guarded()
         @functools.wraps(admit)
-        def add_request(core: Any, request: Any, *arguments: Any, **named: Any) -> None:
-            admit(core, request, *arguments, **named)
-            if request.lora_request:
-                self._end_requests_of_lost_versions(core)
+        def add_request(core: Any, *arguments: Any, **named: Any) -> None:
+            self._loaded = self._loaded or Loaded(core.scheduler, core.model_executor)
+            admit(core, *arguments, **named)
+
+        def doubting(call: Callable[..., Any]) -> Callable[..., Any]:
+            @functools.wraps(call)
+            def doubt_and_call(*arguments: Any, **named: Any) -> Any:
+                if self._loaded:
+                    self._loaded.doubt()
+                return call(*arguments, **named)
+
+            return doubt_and_call
 
         engine.add_lora, engine.add_request = add_lora, add_request
         engine.preprocess_add_request = preprocess_add_request
+        for name in EVICTING_CALLS:
+            setattr(engine, name, doubting(find(engine, name)))
 
     def _own(self, given: LoRARequest) -> LoRARequest:
         """One that is a modality's default was never added."""
@@ -100,23 +116,69 @@ class Adapters:
         own = replace(given, lora_name=name, load_inplace=False)
         with self._lock:
             known = self._versions.get(digest := digest_of(own))
-            own.lora_int_id = known[0].lora_int_id if known else len(self._versions) + 1
-            self._versions[digest] = own, folder
+            own.lora_int_id = known.lora_int_id if known else len(self._versions) + 1
+            self._versions[digest] = own
         return own
 
-    def _end_requests_of_lost_versions(self, core: Any) -> None:
-        """A rank would refuse to load one of them, and that would end the engine."""
-        requests = [it for it in core.scheduler.requests.values() if it.lora_request]
-        used = {it.lora_request for it in requests}
-        changed = {it for it in used if not _is_in(it, _look_at(self._versions[digest_of(it)][1]))}
-        if not changed or {it.lora_int_id for it in used} <= core.list_loras():
-            return
-        for it in changed - self._lost:
-            log.error("the files of the adapter %s have changed: load it again", it.name)
-        self._lost |= changed
-        for request in requests:
-            if request.lora_request in changed:
+
+class Loaded:
+    """Which adapters every rank has in memory. A step gets a request only once they have its adapter."""
+
+    def __init__(self, scheduler: Any, executor: Any) -> None:
+        self._scheduler, self._executor = scheduler, executor
+        self._ids: set[int] = set()
+        # Those whose last load has failed.
+        self.lost: set[LoRARequest] = set()
+        # The step that is being planned, and its adapters so far.
+        self._step, self._in_step = -1, set[LoRARequest]()
+
+        @guarded(0)
+        def clip_chunk(request: Request, computed: int, wanted: int) -> Any:
+            tokens = clip(request, computed, wanted)
+            return 0 if tokens and request.lora_request and not self._load(request) else tokens
+
+        clip = clip_chunks(scheduler, clip_chunk)
+
+    def doubt(self) -> None:
+        """The ranks may have evicted any of them."""
+        self._ids = set()
+
+    def _load(self, request: Request) -> bool:
+        adapter, scheduler = request.lora_request, self._scheduler
+        assert adapter
+        if self._step != scheduler.current_step:
+            self._step, self._in_step = scheduler.current_step, set()
+        if adapter.lora_int_id not in self._ids:
+            if len(self._in_step) >= scheduler.lora_config.max_cpu_loras:
+                return False
+            self.doubt()
+            replies = self._executor.collective_rpc(_load_last, args=([*self._in_step, adapter],))
+            self._ids = set.intersection(*(ids for ids, _ in replies))
+            if error := next((error for _, error in replies if error), None):
+                log.error(
+                    "Baton cannot serve the adapter %s, so load it again: %s", adapter.name, error
+                )
+                self.lost.add(adapter)
+                # Another engine may still have it.
                 fail(request, ENGINE)
+                return False
+            self.lost.discard(adapter)
+        self._in_step.add(adapter)
+        return True
+
+
+def _load_last(worker: Any, adapters: list[LoRARequest]) -> tuple[set[int], str | None]:
+    """Each rank runs this. It has the others, which are touched so that the last evicts none of them.
+
+    Returns the IDs that it then has, and any error. To raise that would leave other ranks' replies unread.
+    """
+    try:
+        for it in adapters:
+            worker.add_lora(it)
+    except Exception as error:  # noqa: BLE001 - the files may hold anything
+        worker.remove_lora(adapters[-1].lora_int_id)
+        return worker.list_loras(), repr(error)
+    return worker.list_loras(), None
 
 
 def load_only_what_is_named() -> None:
@@ -127,10 +189,11 @@ def load_only_what_is_named() -> None:
 
     def load_adapter(manager: Any, lora_request: LoRARequest) -> Any:
         files = _look_at(folder := get_adapter_absolute_path(lora_request.path))
-        weights = load(manager, replace(lora_request, lora_path=folder))
-        if not _is_in(lora_request, files) or files != _look_at(folder):
-            raise ValueError(f"{folder} no longer has the adapter {lora_request.name}")
-        return weights
+        if _is_in(lora_request, files):
+            weights = load(manager, replace(lora_request, lora_path=folder))
+            if files == _look_at(folder):
+                return weights
+        raise ValueError(f"the files in {folder} have changed")
 
     WorkerLoRAManager._load_adapter = load_adapter  # type: ignore[assignment, method-assign]
 

@@ -201,7 +201,8 @@ def clip_chunks(scheduler: Any, own: Callable[[Any, int, int], Any]) -> Callable
     # It has this name from 0.36 on.
     name = "_clip_prefill_chunk_end"
     name = name if hasattr(scheduler, name) else "_reserve_prefill_lookahead"
-    clip = find(scheduler, name, "request", "num_computed_tokens", "num_new_tokens")
+    find(type(scheduler), name, "request", "num_computed_tokens", "num_new_tokens")
+    clip = find(scheduler, name)
     setattr(scheduler, name, own)
     return clip
 

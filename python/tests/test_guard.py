@@ -23,6 +23,7 @@ from clients import Json
 from fleet import VERSION
 from test_cuts import text
 from toy_engine import BLOCK, Engine, Layer, engines
+from vllm.lora.request import LoRARequest
 from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.engine.core import EngineCoreProc, EngineShutdownState
 from vllm.v1.outputs import LogprobsLists
@@ -30,6 +31,7 @@ from vllm.v1.request import Request
 
 import baton_kv
 from baton_kv import failures
+from baton_kv.adapters import Loaded
 from baton_kv.jobs import Inputs
 from baton_kv.link import HEAD, Link
 from baton_kv.versions import VERSIONS
@@ -55,7 +57,17 @@ class Worker:
         engine.connector._attach(self.core)
         engine.put_outputs = self.core.output_queue.put_nowait
         self.links, self.link = engine.connector._links, Link()
-        self.links._inputs = Inputs(self.core, None)
+        self.links._inputs = inputs = Inputs(self.core, None)
+        # Every request has an adapter, which the ranks load at once.
+        engine.scheduler.lora_config = SimpleNamespace(max_loras=1, max_cpu_loras=1)
+        Loaded(engine.scheduler, SimpleNamespace(collective_rpc=lambda *_, **__: [({1}, None)]))
+        prepare = inputs.prepare
+
+        def with_an_adapter(*arguments: object) -> Request:
+            (request := prepare(*arguments)).lora_request = LoRARequest("tuned", 1, "folder")
+            return request
+
+        inputs.prepare = with_an_adapter
         self.links._links.add(self.link)
         self.jobs, self.events = itertools.count(), defaultdict[int, list](list)
         # It is held to the pace of the jobs after it, so that it outlasts them on any machine.

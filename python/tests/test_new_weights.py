@@ -46,26 +46,49 @@ def served(fleet: Fleet, router: Router, request: Json) -> str:
     return verdict(ask(router, request), ask(fleet.engines[1], salted(request)))
 
 
+def load_an_adapter(name: str, folder: Path, engines: list[Vllm], in_place: bool = False) -> None:
+    folder.mkdir(exist_ok=True)
+    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    layer = "base_model.model.model.layers.0.self_attn.v_proj"
+    parts = {"lora_A": torch.randn(8, 576), "lora_B": torch.randn(192, 8)}
+    tensors = {f"{layer}.{part}.weight": it / 10 for part, it in parts.items()}
+    save_file(tensors, folder / "adapter_model.safetensors")
+    adapter = {"lora_name": name, "lora_path": str(folder), "load_inplace": in_place}
+    post(engines, "/v1/load_lora_adapter", adapter)
+
+
 def test_an_adapter_that_is_replaced_in_place_gets_no_page_of_the_old_one(
     fleet: Fleet, router: Router, tmp_path: Path
 ) -> None:
-    def load_an_adapter(engines: list[Vllm], in_place: bool) -> None:
-        config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
-        (tmp_path / "adapter_config.json").write_text(json.dumps(config))
-        layer = "base_model.model.model.layers.0.self_attn.v_proj"
-        parts = {"lora_A": torch.randn(8, 576), "lora_B": torch.randn(192, 8)}
-        tensors = {f"{layer}.{part}.weight": it / 10 for part, it in parts.items()}
-        save_file(tensors, tmp_path / "adapter_model.safetensors")
-        adapter = {"lora_name": "tuned", "lora_path": str(tmp_path), "load_inplace": in_place}
-        post(engines, "/v1/load_lora_adapter", adapter)
-
     torch.manual_seed(0)
-    load_an_adapter(fleet.engines, in_place=False)
+    load_an_adapter("tuned", tmp_path, fleet.engines)
     assert served(fleet, router, request := salted(user(0, model="tuned"))) == "right"
     # Nor does the same prompt with no adapter get the adapter's pages.
     assert served(fleet, router, request | {"model": "model"}) == "right"
-    load_an_adapter(fleet.engines[1:], in_place=True)
+    load_an_adapter("tuned", tmp_path, fleet.engines[1:], in_place=True)
     assert served(fleet, router, salted(request)) == "right"
+
+
+def test_an_adapter_whose_files_change_while_its_request_waits_fails_only_that(
+    fleet: Fleet, tmp_path: Path
+) -> None:
+    """vLLM keeps one adapter in memory, so the request waits behind another's stream."""
+    vllm, api = fleet.engines[1], fleet.gateways[0].api
+    for name in "changed", "running":
+        load_an_adapter(name, tmp_path / name, fleet.engines)
+    wait_until(lambda: '"running"' in HTTP.get(f"{api}/v1/models").text, "both were listed")
+    long = user(0, model="running", max_tokens=900, ignore_eos=True, stream=True)
+    with ThreadPoolExecutor() as pool:
+        with HTTP.stream("POST", f"{vllm.url}/v1/chat/completions", json=long) as stream:
+            next(_lines := stream.iter_lines())
+            waiting = pool.submit(ask, vllm, user(1, model="changed"))
+            wait_until(lambda: vllm.metrics().sum("vllm:num_requests_waiting"), "it waited")
+            (tmp_path / "changed/adapter_model.safetensors").write_bytes(b"corrupt")
+        assert waiting.result().status == 500
+    assert ask(vllm, user(1, model="running")).status == 200
+    error = Stream(plainly(user(1, model="changed"))).read(api).error
+    assert error in ("model_not_found", "unavailable")
 
 
 def test_a_prompt_is_scored_beside_other_streams_as_it_is_alone(fleet: Fleet) -> None:
