@@ -518,3 +518,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Tool calls: Anthropic's SDK and LangChain ran half of a broken call](sdks-ran-half-of-a-broken-call.md)
 - [Connector: one request ended a vLLM, in five ways](one-request-ended-a-vllm-in-five-ways.md)
 - [LoRA: an adapter whose files changed while a request waited ended its vLLM](an-adapter-that-changed-on-disk-ended-its-vllm.md)
+- [Connector: its GPU memory was not set aside, and three more leads about GPUs](connector-gpu-memory-was-not-set-aside.md)
+- [Connector: the queue of tokens for vLLM's metrics had no bound](vllm-metrics-queue-had-no-bound.md)
+- [Sidecar: its four aborts on its connector's messages cannot be reached by a request](sidecar-aborts-on-its-connectors-messages.md)

@@ -58,7 +58,7 @@ def register() -> None:
     """vLLM calls this in each of its processes. It imports the connector only if that is used."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from . import hooks, media, refusals, versions
+    from . import copy, hooks, media, refusals, versions
 
     KVConnectorFactory.register_connector("BatonConnector", "baton_kv.connector", "BatonConnector")
     # Dynamo's worker raises an error for a connector that it has not listed. It need only pass the handle on.
@@ -69,4 +69,5 @@ def register() -> None:
     if versions.is_accepted():
         hooks.render_every_prompt()
         hooks.refuse_fatal_prompts()
+        hooks.after_device(refusals.told()(copy.reserve))
         media.name_items_by_their_bytes()

@@ -62,7 +62,8 @@ class Cached:
 
         def cache_full_blocks(**named: Any) -> None:
             cache(**named)
-            self._label(*map(named.__getitem__, names), named["block_size"])
+            request, table, first, last, group = map(named.__getitem__, names)
+            self._label(request, table, first, last, group, named["block_size"])
 
         blocks.cache_full_blocks = cache_full_blocks
         on_new_blocks(blocks, lambda ids: self._changed[False].update(dict.fromkeys(ids)))

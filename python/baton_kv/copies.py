@@ -19,9 +19,6 @@ from .copy import Copier, Source
 from .cuts import Block
 from .sidecar import Pages, Sidecar, log
 
-# Of the device's memory, for blocks that have been set aside. With more, a step waits for their copies.
-ASIDE_BYTES_MAX = 512 << 20
-
 # Optional saves are left out while so many stages have no answer, or they would fill the socket.
 UNANSWERED_MAX = 64
 
@@ -44,9 +41,11 @@ class _Batch:
     source: Source
     # Ends when nothing reads its source any more.
     copied: Future[None] = field(default_factory=Future)
+    # Where it is in the copier's `aside`, once it has been set aside.
+    first_row: int | None = None
 
     def is_aside(self) -> bool:
-        return self.source.place[1] is not None
+        return self.first_row is not None
 
     def coming(self) -> Iterable[str]:
         """Leaves out the names for which the pool had no room."""
@@ -71,7 +70,7 @@ class Saving:
             return
         batches, copier = self.under_way(), self._copier
         unanswered = {it.stage for it in batches if not it.stage.pages.done()}
-        if is_optional and (len(unanswered) >= UNANSWERED_MAX or not self._has_room(1)):
+        if is_optional and (len(unanswered) >= UNANSWERED_MAX or self._find_room(1) is None):
             return
         coming = {name for it in batches if it.stage.sidecar is sidecar for name in it.coming()}
         if not (names := [it for it in blocks if it not in coming]):
@@ -101,14 +100,21 @@ class Saving:
 
     def _set_aside(self, batches: list[_Batch]) -> None:
         for batch in batches:
-            while not self._has_room(len(batch.names)):
+            while (row := self._find_room(len(batch.names))) is None:
                 next(it for it in self._batches if it.is_aside()).copied.result()
             if not batch.copied.done():
-                self._copier.set_aside(batch.source)
+                batch.first_row = row
+                self._copier.set_aside(batch.source, row)
 
-    def _has_room(self, pages: int) -> bool:
-        taken = sum(len(it.names) for it in self.under_way() if it.is_aside())
-        return not taken or (taken + pages) * self._copier.page_bytes <= ASIDE_BYTES_MAX
+    def _find_room(self, pages: int) -> int | None:
+        """The first run of so many free rows in the copier's `aside`."""
+        batches, row = self.under_way(), 0
+        taken = [(it.first_row, len(it.names)) for it in batches if it.first_row is not None]
+        for first, count in sorted(taken):
+            if first - row >= pages:
+                break
+            row = first + count
+        return row if row + pages <= len(self._copier.aside) else None
 
     def _copy(self, stage: Fetch, batches: list[_Batch], is_optional: bool) -> None:
         sidecar, id, answer = stage

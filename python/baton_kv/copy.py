@@ -13,6 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import pairwise
 from queue import SimpleQueue
+from threading import Thread
 from typing import Any
 
 import torch
@@ -21,8 +22,18 @@ import torch
 BATCH_BYTES = 32 << 20
 # In each direction. One prepares its copy while the other's crosses the link.
 THREADS = 2
+# For blocks that have been set aside. With more, a step waits for their copies.
+ASIDE_BYTES = 512 << 20
 # A pool's pages have room up to a multiple of this.
 PAGE_ALIGNMENT = 128
+
+# What `reserve` has taken, until a `Copier` needs it.
+_reserved: list[torch.Tensor] = []
+
+
+def reserve(device: torch.device) -> None:
+    """Takes a `Copier`'s memory before the engine measures what is left for its cache."""
+    _reserved[:] = [_bytes(2 * THREADS * BATCH_BYTES + ASIDE_BYTES, device)]
 
 
 class Blocks:
@@ -84,7 +95,10 @@ class Source:
 
 
 class Copier:
-    """One rank's copies, each of at most `batch_pages`. The pool has a row of bytes for each page."""
+    """One rank's copies, each of at most `batch_pages`. The pool has a row of bytes for each page.
+
+    It takes all its memory on the device at the start, so that no step can find that short.
+    """
 
     def __init__(self, groups: list[Blocks]) -> None:
         self.groups, self._device = groups, groups[0].device
@@ -95,12 +109,20 @@ class Copier:
         self.savers = ThreadPoolExecutor(THREADS, "baton-save")
         self._loaders = ThreadPoolExecutor(THREADS, "baton-load")
         self._lanes = SimpleQueue[tuple[Any, torch.Tensor]]()
-        for _ in range(2 * THREADS):
+        lanes_pages = 2 * THREADS * self.batch_pages
+        rows = self.rows(lanes_pages + max(self.batch_pages, ASIDE_BYTES // self.page_bytes))
+        for buffer in rows[:lanes_pages].split(self.batch_pages):
             # A gather is short, and need not wait for the model's next kernels.
-            self._lanes.put((self._runtime.Stream(priority=-1), self.rows(self.batch_pages)))
+            self._lanes.put((self._runtime.Stream(priority=-1), buffer))
+        self.aside = rows[lanes_pages:]
 
     def rows(self, count: int) -> torch.Tensor:
-        return torch.empty(count, self.page_bytes, dtype=torch.uint8, device=self._device)
+        """New ones. The first call takes what was reserved, if that is enough."""
+        size = count * self.page_bytes
+        if _reserved and len(_reserved[0]) >= size:
+            return _reserved.pop()[:size].view(count, -1)
+        _reserved.clear()
+        return _bytes(size, self._device).view(count, -1)
 
     def pin(self, pool: torch.Tensor) -> bool:
         """Lets the device reach it by DMA, for as long as it is kept. Returns False if that failed.
@@ -112,7 +134,11 @@ class Copier:
         with torch.cuda.device(self._device):
             error = torch.cuda.cudart().cudaHostRegister(pool.data_ptr(), pool.nbytes, 0)
         if not int(error):
-            weakref.finalize(pool, _unpin, pool.untyped_storage(), self._device).atexit = False
+            # Unpinning is slow too, and the thread that drops the pool may be the model's.
+            dropped = SimpleQueue[None]()
+            weakref.finalize(pool, dropped.put, None).atexit = False
+            arguments = dropped, pool.untyped_storage(), self._device
+            Thread(target=_unpin, args=arguments, name="baton-unpin", daemon=True).start()
         return not int(error)
 
     def mark(self) -> Any:
@@ -123,9 +149,9 @@ class Copier:
         event.record()
         return event
 
-    def set_aside(self, source: Source) -> None:
-        """Gathers its blocks on the caller's stream, which may then write them."""
-        rows = source.group.gather(source.blocks, self.rows(len(source.blocks)))
+    def set_aside(self, source: Source, first_row: int) -> None:
+        """Gathers its blocks into `aside`, on the caller's stream, which may then write them."""
+        rows = source.group.gather(source.blocks, self.aside[first_row:])
         source.place = self.mark(), rows
 
     def save(
@@ -196,7 +222,18 @@ class Copier:
         torch._foreach_copy_(targets, sources, non_blocking=True)
 
 
-def _unpin(memory: torch.UntypedStorage, device: torch.device) -> None:
+def _bytes(count: int, device: torch.device) -> torch.Tensor:
+    try:
+        return torch.empty(count, dtype=torch.uint8, device=device)
+    except torch.OutOfMemoryError:
+        raise MemoryError(
+            f"BatonConnector needs {count >> 20} MiB of {device} for its copies: lower"
+            " --gpu-memory-utilization or --kv-cache-memory-bytes"
+        ) from None
+
+
+def _unpin(dropped: SimpleQueue[None], memory: torch.UntypedStorage, device: torch.device) -> None:
+    dropped.get()
     with torch.cuda.device(device):
         torch.cuda.cudart().cudaHostUnregister(memory.data_ptr())
 

@@ -75,6 +75,20 @@ def _why_fatal(request: Any, config: Any) -> str | None:
     return None
 
 
+def after_device(reserve: Callable[[Any], None]) -> None:
+    """Gives each rank's device, before vLLM sizes its cache by what is free. The connector may come later."""
+    from vllm.v1.worker.worker_base import WorkerWrapperBase
+
+    init = find(WorkerWrapperBase, "init_device")
+
+    def init_device(wrapper: Any) -> None:
+        init(wrapper)
+        if has_connector(wrapper.vllm_config):
+            reserve(wrapper.worker.device)
+
+    WorkerWrapperBase.init_device = init_device  # type: ignore[method-assign]
+
+
 def cache_no_grammars() -> None:
     """That cache knows no `cache_salt`, and a hit can be timed. At a size of 0 it still keeps one."""
     from xgrammar import GrammarCompiler

@@ -15,7 +15,7 @@ from .rank import Progress, Rank
 
 class Replicas:
     def __init__(self, copier: Copier) -> None:
-        self._copier = copier
+        self._copier, self._rows = copier, copier.rows(copier.batch_pages)
         # The same on every rank, so that all take part in the same broadcasts.
         self._loading: set[str] = set()
 
@@ -30,7 +30,7 @@ class Replicas:
         progress: Progress = ranks.broadcast_object(first and first.finish(aborted))
         for number, copies in in_batches(enumerate(progress.filled), self._copier):
             group, blocks = self._copier.groups[number], [block for _, block in copies]
-            ranks.broadcast(rows := group.gather(blocks, self._copier.rows(len(blocks))))
+            ranks.broadcast(rows := group.gather(blocks, self._rows))
             group.scatter(blocks, rows)
         self._loading -= progress.ended
         return progress

@@ -270,7 +270,7 @@ class Supervisor:
     """Keeps a sidecar running, always at the same addresses. `sidecar` is the latest, dead or alive."""
 
     def __init__(self, settings: Settings, pin: Callable[[torch.Tensor], bool]) -> None:
-        self._is_stopping, self._pin = False, pin
+        self._is_stopping, self._try_to_pin = False, pin
         self._layout = settings.layout
         # Held while a sidecar starts, so that none starts with a layout that has been replaced.
         self._starting = threading.Lock()
@@ -296,14 +296,21 @@ class Supervisor:
         self._is_stopping = True
         self.sidecar.process.kill()
 
+    def _pin(self, pool: torch.Tensor) -> None:
+        if not self._try_to_pin(pool):
+            log.warning("Baton cannot pin its pool, so copies are slow: lower `pages`")
+
     def _run(self, settings: Settings, first: Future[None]) -> None:
         while not self._is_stopping:
             began = time.monotonic()
             try:
                 with self._starting:
                     sidecar = Sidecar(replace(settings, layout=self._layout))
-                    if not self._pin(sidecar.pool):
-                        log.warning("Baton cannot pin its pool, so copies are slow: lower `pages`")
+                    # That can take many seconds. Copies work meanwhile, only more slowly.
+                    if first.done():
+                        threading.Thread(target=self._pin, args=[sidecar.pool], daemon=True).start()
+                    else:
+                        self._pin(sidecar.pool)
                     self.sidecar = sidecar
             except Exception as error:  # noqa: BLE001 - the thread must not end unheard
                 if not first.done():

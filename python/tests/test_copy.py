@@ -12,6 +12,7 @@ import late_streams
 import pytest
 import torch
 
+from baton_kv import copy
 from baton_kv.copy import Blocks, Copier, Source
 
 DEVICE = os.environ.get("BATON_TEST_DEVICE", "cpu")
@@ -122,7 +123,7 @@ def test_blocks_that_are_set_aside_in_mid_copy_are_saved_as_they_were() -> None:
     pool, expected = pool_for(copier), bits(layers)[[3, 5]]
 
     def reuse() -> None:
-        copier.set_aside(source)
+        copier.set_aside(source, 0)
         group.clear([3, 4, 5])
         copier.mark().synchronize()
 
@@ -142,3 +143,17 @@ def test_a_cleared_block_keeps_nothing_of_its_last_owner() -> None:
 def test_layers_that_share_a_cache_take_room_once() -> None:
     layers = cache("LBHN", torch.float32, 8)
     assert Blocks([*layers, layers[0]], BLOCKS).block_bytes == bits(layers).shape[1]
+
+
+def test_a_copier_takes_what_was_reserved_and_no_memory_after_its_start() -> None:
+    group = Blocks(cache("LBHN", torch.float32, 8), BLOCKS)
+    copy.reserve(group.device)
+    with mock.patch.object(torch, "empty", side_effect=AssertionError):
+        copier = Copier([group])
+        copier.set_aside(Source(group, [3, 4], copier.mark()), 0)
+
+
+def test_a_shortage_of_memory_says_what_to_do() -> None:
+    shortage = mock.patch.object(torch, "empty", side_effect=torch.OutOfMemoryError)
+    with shortage, pytest.raises(MemoryError, match=r"needs 640 MiB.*--gpu-memory-utilization"):
+        copy.reserve(torch.device("cpu"))

@@ -1,19 +1,20 @@
 """A late copy is a late write. These are on vLLM's real scheduler: see `toy_engine.py`."""
 
 import random
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from typing import Any
 from unittest import mock
 
 import pytest
-from fleet import HTTP, wait_until
+from fleet import HTTP, SECRET, wait_until
 from late_streams import Event, held, late_streams
 from test_cuts import ABORTED, SHAPES, text
 from toy_engine import BLOCK, Engine, engines
 from vllm.v1.request import Request
 
-from baton_kv import copies, copy, rank
+from baton_kv import copy, rank
 
 PAGE_BYTES = 128
 
@@ -99,7 +100,7 @@ def test_aborts_preemptions_and_a_sidecars_death_give_no_wrong_token_and_leak_no
     shape: str, caches: bool, victim: int
 ) -> None:
     with (
-        mock.patch.object(copies, "ASIDE_BYTES_MAX", 12 * PAGE_BYTES),
+        mock.patch.object(copy, "ASIDE_BYTES", 12 * PAGE_BYTES),
         late_pair(shape, blocks=40, caches=caches) as pair,
     ):
         assert wrong_answers(pair, pair[victim]) == 0
@@ -156,3 +157,19 @@ def test_a_prompts_first_pieces_are_loaded_before_its_last_chunk_is_computed() -
         prefill.finish(half)
         decode.finish(request)
         assert [*request.output_token_ids] == decode.plainly(prompt) and not decode.causes
+
+
+def test_a_new_sidecar_serves_while_its_pool_is_being_pinned(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setenv("BATON_SECRET", SECRET)
+    with late_pair("full") as (prefill, decode):
+        is_pinned, supervisor = threading.Event(), prefill.worker._rank.supervisor
+        supervisor._try_to_pin = lambda _: is_pinned.wait()
+        (old := sidecar(prefill)).process.kill()
+        try:
+            wait_until(lambda: sidecar(prefill) is not old, "it was replaced", 60)
+            handle = prefill.prefill(prompt := text(3 * BLOCK))
+            assert decode.answer(prompt, **handle) == decode.plainly(prompt) and not decode.causes
+        finally:
+            is_pinned.set()

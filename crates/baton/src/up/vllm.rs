@@ -40,7 +40,10 @@ pub(super) fn data_parallel_size(flags: &[String]) -> Result<u16> {
 }
 
 /// The last of vLLM's flags that has one of those names, and its value.
-fn value_of<'a>(flags: &'a [String], names: [&str; 2]) -> Option<(&'a str, &'a str)> {
+fn value_of<'a, const N: usize>(
+    flags: &'a [String],
+    names: [&str; N],
+) -> Option<(&'a str, &'a str)> {
     let words = Vec::from_iter(flags.iter().flat_map(|it| it.splitn(2, '=')));
     let found = words.windows(2).rfind(|it| names.contains(&&*it[0].replace('_', "-")))?;
     Some((found[0], found[1]))
@@ -82,19 +85,21 @@ impl Gpus {
         workers: usize,
         flags: &[String],
     ) -> (String, Vec<String>) {
+        const CACHE_FLAG: &str = "--kv-cache-memory-bytes";
         let ranks = value_of(flags, ["-tp", "--tensor-parallel-size"]);
         let ranks = ranks.and_then(|(_, it)| it.parse::<u16>().ok()).map_or(1, usize::from);
         let count = self.names.len();
         let own = (places.start * ranks..places.end * ranks).take(count);
         let own = Vec::from_iter(own.map(|it| &*self.names[it % count])).join(",");
         let sharers = (workers * ranks).div_ceil(count) as u64;
-        let is_sized = value_of(flags, ["--gpu-memory-utilization", "--kv-cache-memory-bytes"]);
-        if sharers <= 1 || is_sized.is_some() {
+        if sharers <= 1 || value_of(flags, ["--gpu-memory-utilization"]).is_some() {
             return (own, Vec::new());
         }
         // vLLM would size its cache by what is free, while its neighbours are loading their weights.
         let cache_bytes = self.memory_mib.map(|it| (it << 20) / sharers / 3);
-        let cache = cache_bytes.map(|it| format!("--kv-cache-memory-bytes={it}"));
+        let cache_bytes = cache_bytes.filter(|_| value_of(flags, [CACHE_FLAG]).is_none());
+        let cache = cache_bytes.map(|it| format!("{CACHE_FLAG}={it}"));
+        // Even with a sized cache, vLLM starts only if this share of the GPU is free.
         let share = format!("--gpu-memory-utilization={:.3}", 0.9 / sharers as f64);
         (own, [share].into_iter().chain(cache).collect())
     }
@@ -180,6 +185,7 @@ mod tests {
             ("0,1", "", 1..2, "1", ""),
             ("5", "", 1..2, "5", halves),
             ("5", "--gpu_memory_utilization 0.2", 1..2, "5", ""),
+            ("5", "--kv-cache-memory-bytes 9", 1..2, "5", "--gpu-memory-utilization=0.450"),
             ("7,6,GPU-a,4", "-tp 2", 1..2, "GPU-a,4", ""),
             ("0,1,2,3", "--tensor-parallel-size=2 -dp 2", 0..2, "0,1,2,3", ""),
             ("0,1,2", "-tp 2", 1..2, "2,0", halves),
