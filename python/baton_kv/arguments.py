@@ -1,17 +1,22 @@
 """Writes the rules for a call whose arguments stand between tags, as in XML.
 
-A string has no quotes or escapes there: its parser takes all that is between two tags.
+A string has no quotes or escapes there: its parser takes all that is between two tags. It ends at the
+first closing tag that another argument or the call's end follows, as in the gateway's `tags.rs`.
+
+So what follows a closing tag is not known to be markup until all of it has come, and none of it can be
+masked: the model would write something else, into the value. If it then proves to be an early end or
+an extra argument, the model is led on from there, and the parser passes over it.
 """
 
 import json
 import re
 from typing import Any, NamedTuple
 
-from .lark import EMPTY, Body, either, literal, then, without
-from .objects import Layout, object_of
+from .lark import EMPTY, NOTHING, Body, either, literal, then, without
+from .objects import Layout, Member, Sequels, object_of
 from .schemas import Values, listed_in
 from .strings import BETWEEN_TAGS, is_any_string
-from .subschemas import types_of, values_of
+from .subschemas import Branch, types_of, values_of
 
 
 class Style(NamedTuple):
@@ -39,17 +44,34 @@ SPACE = r"/[ \t\r\n]{0,16}/"
 CUT_NAME = re.compile(r'[<>"\n]|^\s|\s$|^$')
 
 
-def arguments(values: Values, root: Any, style_name: str, wraps_in_newlines: bool) -> Body:
-    """Whitespace comes before each argument. Whoever ends the call allows it after the last."""
+def padded(markup: str) -> Body:
+    """Those tags, with any whitespace between two."""
+    return f" {SPACE} ".join(map(literal, re.split(r"(?<=>)\s*(?=<)", markup)))
+
+
+def arguments(
+    values: Values, root: Any, style_name: str, wraps_in_newlines: bool, call_end: Body
+) -> Body:
+    """Whitespace comes before each argument. Whoever ends the call allows it after the last.
+
+    `call_end` is all that shows a parser the end of the call. With none, a value ends at its first closing tag.
+    """
     rules, style = values.rules, STYLES[style_name]
     end, newline = literal(style.end), r'"\n"' if wraps_in_newlines else EMPTY
     any_text = rules.terminal(without([style.end]))
 
-    def member(name: Body, schemas: list[Any]) -> Body:
+    def start_of_string(branch: Branch) -> Body:
+        """Up to its first closing tag, if its rules allow that tag too. The gateway checks any more of it."""
+        short = tuple({key: it[key] for key in it.keys() - {"minLength"}} for it in branch)
+        if is_any_string(rules, short):
+            return then(any_text, end)
+        return f"({any_text} {end} & {newline} {values.strings(short, BETWEEN_TAGS)})"
+
+    def member(name: Body, schemas: list[Any]) -> Member:
         branches = values.subschemas.branches(schemas)
         ways = [*map(values.ways, branches)]
         container = either(it.containers for it in ways)
-        texts = []
+        texts, starts = [], []
         for branch in branches:
             listed = listed_in(branch)
             if any(isinstance(it, str) and style.end in it for it in listed or ()):
@@ -63,6 +85,8 @@ def arguments(values: Values, root: Any, style_name: str, wraps_in_newlines: boo
                 texts.append(any_text)
             elif text := values.strings(branch, BETWEEN_TAGS):
                 texts.append(then(newline, text if listed else f"({text} & {any_text})", newline))
+                if is_string and call_end:
+                    starts.append(start_of_string(branch))
         words = [word for it in ways for word in it.words]
         pythons = [*map(str, words)] if style_name == "qwen_xml" else []
         scalars = map(literal, [*map(json.dumps, words), *pythons])
@@ -72,14 +96,22 @@ def arguments(values: Values, root: Any, style_name: str, wraps_in_newlines: boo
         opened = then(rules.terminal(SPACE), container, rules.terminal(then(SPACE, end)))
 
         def after(mark: str, value: Body) -> Body:
-            tag = then(SPACE, literal(style.before_name), name, literal(mark))
+            tag = then(SPACE, literal(style.before_name), name, padded(mark))
             return then(rules.terminal(tag), value) if value else ""
 
+        if call_end and any_text in texts:
+            texts, starts = [], [then(any_text, end)]
         text = after(style.before_text, rules.terminal(then(either(texts), end)))
         other = after(style.before_json, either([rules.terminal(scalar), opened]))
-        return either([text, other])
+        unclosed = after(style.before_text, rules.terminal(either(starts)))
+        return Member(either([text, other]), unclosed)
 
-    layout = Layout(BETWEEN_TAGS, member, (EMPTY, EMPTY), EMPTY, is_ordered=False)
+    sequels = None
+    if call_end:
+        start = then(SPACE, literal(style.before_name))
+        more = f"{any_text} {end} & ~(({start} | {call_end}) ~{NOTHING})"
+        sequels = Sequels(*map(rules.terminal, [more, call_end, start]))
+    layout = Layout(BETWEEN_TAGS, member, (EMPTY, EMPTY), EMPTY, False, sequels)
     branches = [it for it in values.subschemas.branches([root]) if "object" in types_of(it)]
     for branch in branches:
         if any(CUT_NAME.search(name) for it in values_of(branch, "properties") for name in it):

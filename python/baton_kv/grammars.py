@@ -6,19 +6,22 @@ xgrammar's, whose meaning llguidance's lexer would change, so xgrammar matches t
 
 import json
 import re
-from collections.abc import Iterable, Sequence
-from functools import cached_property
+from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property, partial
 from typing import Any, NamedTuple, Protocol
 
 import numpy
 import xgrammar
 
 from . import _matcher
-from .lark import Rules
+from .lark import UNSATISFIABLE, Rules
 from .tags import Format, Tags
 
 # A kind of grammar, and its text.
 Grammar = tuple[str, str]
+
+# A renderer puts this key in a structural tag that is all of vLLM's making. The gateway checks its answers.
+CHECKED = "baton_checked"
 
 # A Lark grammar's escapes that xgrammar gets wrong. It also prints `ée` as one of them, `\xe9e`.
 MISREAD = re.compile(r"\\x\w\w[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]")
@@ -48,6 +51,7 @@ class Compiler:
         """`spaces_max` limits each run of whitespace in JSON."""
         self.tokens, self._spaces_max = list(tokens), spaces_max
         self._vocabulary = _matcher.Vocabulary(self.tokens)
+        self._bytes = set(b"".join(self.tokens))
 
     @cached_property
     def _xgrammar(self) -> xgrammar.GrammarCompiler:
@@ -57,7 +61,8 @@ class Compiler:
 
     def compile(self, kind: str, text: str) -> Compiled:
         """Raises ValueError if the grammar is at fault, and other errors if it is malformed."""
-        format, compiled = _as_a_format(kind, text), Compiled([], set(), set())
+        format, compiled = _as_a_format(kind, text, self._bytes), Compiled([], set(), set())
+        is_checked = kind != "structural_tag" or CHECKED in json.loads(text)
         # vLLM puts a client's constraint and the tools' calls side by side so.
         is_pair = format["type"] == "or" and len(format["elements"]) == 2
         for it in format["elements"] if is_pair else [format]:
@@ -68,12 +73,58 @@ class Compiler:
                 named = re.findall(r"\bToken\((\d+(?:, \d+)*)\)", str(ready.grammar))
             else:
                 rules = Rules()
-                lark = rules.text(Tags(rules, self._spaces_max).body(it))
-                compiled.matchers.append(_matcher.Matcher(self._vocabulary, lark))
+                lark = rules.text(Tags(rules, self._spaces_max, is_checked).body(it))
+                matcher: Matcher = _matcher.Matcher(self._vocabulary, lark)
+                if is_checked:
+                    matcher = _Loosening(matcher, partial(self._without_patterns, it))
+                compiled.matchers.append(matcher)
                 compiled.left_out.update(rules.left_out)
                 named = re.findall(r"(?:: | )<\[(\d+)\]>", lark)
             compiled.named_ids.update(int(id) for ids in named for id in ids.split(","))
         return compiled
+
+    def _without_patterns(self, format: Format) -> Matcher:
+        rules = Rules(has_patterns=False)
+        format = {"type": "any_text"} if format["type"] == "regex" else format
+        lark = rules.text(Tags(rules, self._spaces_max, is_checked=True).body(format))
+        return _matcher.Matcher(self._vocabulary, lark)
+
+
+class _Loosening:
+    """A matcher that goes on by a looser grammar if it meets a limit of llguidance's, as nested counts do."""
+
+    def __init__(self, matcher: Matcher, make_looser: Callable[[], Matcher]) -> None:
+        self._matcher = matcher
+        self._make_looser: Callable[[], Matcher] | None = make_looser
+        self._tokens: list[int] = []
+
+    def take(self, token: int) -> bool:
+        if is_taken := self._ask("take", token):
+            self._tokens.append(token)
+        return bool(is_taken)
+
+    def give_back(self, tokens: int) -> None:
+        self._matcher.give_back(tokens)
+        del self._tokens[len(self._tokens) - tokens :]
+
+    def may_end(self) -> bool:
+        return bool(self._ask("may_end"))
+
+    def mask(self) -> bytes:
+        return bytes(self._ask("mask"))
+
+    def _ask(self, method: str, *arguments: int) -> Any:
+        try:
+            return getattr(self._matcher, method)(*arguments)
+        except ValueError as error:
+            # At its start, a trial refuses it.
+            if not (self._make_looser and self._tokens) or UNSATISFIABLE in str(error):
+                raise
+            looser, self._make_looser = self._make_looser(), None
+            if not all(map(looser.take, self._tokens)):
+                raise
+        self._matcher = looser
+        return getattr(looser, method)(*arguments)
 
 
 class _Xgrammar:
@@ -95,15 +146,19 @@ class _Xgrammar:
         return bytes(self._mask.numpy().tobytes())
 
 
-def _as_a_format(kind: str, text: str) -> Format:
+def _as_a_format(kind: str, text: str, known: set[int]) -> Format:
+    """`known` are the bytes that some token has."""
     match kind:
         case "json_schema":
             return {"type": "json_schema", "json_schema": json.loads(text)}
         case "regex":
             return {"type": "regex", "pattern": text}
         case "choice":
-            texts = [{"type": "const_string", "value": it} for it in json.loads(text)]
-            return {"type": "or", "elements": texts}
+            texts = [it for it in json.loads(text) if known.issuperset(it.encode())]
+            return {
+                "type": "or",
+                "elements": [{"type": "const_string", "value": it} for it in texts],
+            }
         case "lark" if MISREAD.search(text):
             raise ValueError("xgrammar would misread an escape in it. Write `\\x20` as `\\u0020`")
         case "lark" | "ebnf":

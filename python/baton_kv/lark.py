@@ -19,7 +19,9 @@ BYTES = Vocabulary([bytes([it]) for it in range(255)])
 
 
 class Rules:
-    def __init__(self) -> None:
+    def __init__(self, has_patterns: bool = True) -> None:
+        # Otherwise a string's `pattern` is left to the gateway's check.
+        self.has_patterns = has_patterns
         self._bodies: dict[str, Body] = {}
         self._names: dict[tuple[str, Body], str] = {}
         self._numbers = count()

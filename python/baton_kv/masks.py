@@ -51,13 +51,17 @@ class Answer(StructuredOutputGrammar):
         texts: list[bytes],
         ends: set[int],
         banned: set[int],
+        stop_ids: list[int] | None = None,
     ) -> None:
-        """With no matchers, any text may follow the reasoning. `banned` tokens are no text."""
+        """With no matchers, any text may follow the reasoning. `banned` tokens are no text.
+
+        `stop_ids` is the very list by which vLLM stops the request at some of `ends`.
+        """
         if reasoning and reasoning.has_headers:
             grammars: list[Matcher | None] = [*matchers] or [None]
             matchers, reasoning = [Messages(it, reasoning, texts) for it in grammars], None
         self._matchers, self._reasoning, self._texts = matchers, reasoning, texts
-        self._ends, self._banned = ends, banned
+        self._ends, self._banned, self._stop_ids = ends, banned, stop_ids or []
         self._ends_mask = mask_of(ends, len(texts))
         # The bits after the last token's stand for nothing.
         self._padding = ~mask_of(range(len(texts) % 32 or 32), 32)[0]
@@ -135,6 +139,9 @@ class Answer(StructuredOutputGrammar):
 
     def _after(self, token: int) -> State | None:
         state, text = self._states[-1], self._texts[token]
+        if self._matchers and token in self._stop_ids and not self._may_end():
+            # A resumed answer's tokens are taken with no masks.
+            self._mask()
         if self._matchers and token in self._ends:
             return state._replace(has_ended=True) if self._may_end() else None
         if state.thought and self._reasoning:
@@ -173,8 +180,19 @@ class Answer(StructuredOutputGrammar):
             mask = ~self._ends_mask
         else:
             masks = [numpy.frombuffer(it.mask(), "int32", words) for it in self._live()]
-            mask = numpy.bitwise_or.reduce(masks) & self._texts_mask
+            allowed = numpy.bitwise_or.reduce(masks)
+            if self._stop_ids and not ((allowed & self._texts_mask).any() or self._may_end()):
+                self._take_stops_for_text(allowed)
+            mask = allowed & self._texts_mask
         return mask | self._ends_mask if self._may_end() else mask
+
+    def _take_stops_for_text(self, allowed: Any) -> None:
+        """A stop token never cuts a grammar short. One that is the only way on stops nothing from then on."""
+        needed = {it for it in self._stop_ids if allowed[it // 32] >> it % 32 & 1} - self._banned
+        self._stop_ids[:] = [it for it in self._stop_ids if it not in needed]
+        self._ends = self._ends - needed
+        self._ends_mask = mask_of(self._ends, len(self._texts))
+        self._texts_mask |= mask_of(needed, len(self._texts))
 
 
 def enforce_grammars(manager: Any) -> None:
@@ -206,7 +224,8 @@ def enforce_grammars(manager: Any) -> None:
         # A special token would match as its name, such as `<|im_start|>`, but an answer leaves it out.
         # The format of a tool call may name one, for its parser. A client's own tag may not.
         named_ids |= specials_named(text, specials) if kind == "structural_tag" else set()
-        return Answer(matchers, reasoning, compiler.tokens, ends, specials.keys() - named_ids)
+        banned = specials.keys() - named_ids
+        return Answer(matchers, reasoning, compiler.tokens, ends, banned, params.stop_token_ids)
 
     manager._create_grammar = lambda request, *_: create_grammar(request).of(request)
 

@@ -6,7 +6,7 @@ llguidance's own allow no exponent beside a bound, and so would cut `2.5e-7` sho
 import json
 import math
 from collections.abc import Iterator
-from decimal import Decimal
+from decimal import ROUND_CEILING, ROUND_FLOOR, Context, Decimal
 
 from .lark import Body, Rules, either, literal, then
 from .subschemas import Branch, values_of
@@ -22,6 +22,8 @@ MANTISSA_PLACES = range(-17, 18)
 # A number that is not yet in its range must get there within so many decimals, so that a model
 # which wants to stop cannot be made to write digits for ever.
 DECIMALS_MAX = 36
+# Each digit of a bound nests its pattern deeper. Further ones are left to the gateway's check.
+BOUND_DIGITS_MAX = 40
 SMALLEST, LARGEST = Decimal("1e-324"), Decimal("9e308")
 
 
@@ -35,9 +37,9 @@ def bounds_of(branch: Branch, is_integer: bool) -> tuple[float, float]:
             if isinstance(exclusive, bool):
                 exclusive = limit if exclusive else None
             if limit is not None:
-                yield inwards * math.ceil(inwards * limit) if is_integer else limit
+                yield inwards * math.ceil(_as_written(inwards * limit)) if is_integer else limit
             if exclusive is not None and is_integer:
-                yield inwards * (math.floor(inwards * exclusive) + 1)
+                yield inwards * (math.floor(_as_written(inwards * exclusive)) + 1)
             elif exclusive is not None:
                 yield math.nextafter(exclusive, inwards * math.inf)
 
@@ -65,8 +67,8 @@ def numbers(rules: Rules, branch: Branch, is_integer: bool) -> Body:
 def listed_numbers(values: list[float], is_integer: bool) -> Body:
     """Each with a few zeros after its last digit or none. Integers alone are written as integers."""
     if is_integer or float not in map(type, values):
-        return either(literal(str(int(it))) for it in values)
-    exact = [Decimal(repr(it)) for it in values]
+        return either(literal(str(int(_as_written(it)))) for it in values)
+    exact = [*map(_as_written, values)]
     # All have an exponent or none, or `1e-` could go on only to another number. None if they are
     # all short, or a model that began `7` would be forced on to `7e-1`.
     has_exponents = any(abs(it.adjusted()) > 2 for it in exact)
@@ -85,6 +87,10 @@ def listed_numbers(values: list[float], is_integer: bool) -> Body:
     return either(map(spellings, exact))
 
 
+def _as_written(number: float) -> Decimal:
+    return Decimal(repr(number))
+
+
 def _magnitudes(rules: Rules, least: float, most: float, is_integer: bool) -> Body:
     """The positive numbers in that range."""
     if most <= 0 or least > most:
@@ -92,8 +98,10 @@ def _magnitudes(rules: Rules, least: float, most: float, is_integer: bool) -> Bo
     if least <= 0 and most == math.inf:
         return "/[1-9][0-9]*/" if is_integer else POSITIVE
     # A text between the shortest texts of two doubles is read as a double between them.
-    low = max(Decimal(repr(least)), Decimal(1) if is_integer else SMALLEST)
-    high = min(Decimal(repr(most)), LARGEST)
+    low = max(_as_written(least), Decimal(1) if is_integer else SMALLEST)
+    high = min(_as_written(most), LARGEST)
+    low = Context(BOUND_DIGITS_MAX, ROUND_FLOOR).plus(low)
+    high = Context(BOUND_DIGITS_MAX, ROUND_CEILING).plus(high)
     first, last = low.adjusted(), high.adjusted()
     # Each band has the places where a number's first digit may be, and what its digits must match.
     at_least = [_digits_from(low)] if least > 0 else []

@@ -12,7 +12,15 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
 from .clock import CLOCK, Clock
-from .grammars import MISPRINTED, Grammar, kind_of_own, special_ids, special_names, specials_named
+from .grammars import (
+    CHECKED,
+    MISPRINTED,
+    Grammar,
+    kind_of_own,
+    special_ids,
+    special_names,
+    specials_named,
+)
 from .hooks import find
 from .images import check_images, with_images
 from .segments import OWNER
@@ -21,8 +29,9 @@ from .trials import Trials, Unfit, Untried
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"bad_words":']
 FIELDS += [b'"tools":', b'"allowed_token_ids":', b'"image_url":']
+BANNING = ["allowed_token_ids", "bad_words"]
 # A grammar may end before the first, run on under the second, or need a token that the rest forbid.
-RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
+RIVALS = ["min_tokens", "ignore_eos", *BANNING]
 BAD_WORDS_LETTERS_MAX = 16 << 10
 # Any earlier turn has ended before so many of a prompt's last tokens.
 OWN_TURN_TOKENS = 4
@@ -68,7 +77,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             body = json.dumps(request | {"mm_payload": "none"}).encode() if images else body
         banned: set[int] = set()
         if words := request.get(field := "bad_words"):
-            banned = _last_tokens(words, renderer.renderer.get_tokenizer())
+            banned = {it[-1] for it in _encoded(words, renderer.renderer.get_tokenizer())}
         if request.get("min_tokens"):
             banned |= special_ids(renderer.renderer.get_tokenizer())
             banned |= set(request.get("stop_token_ids", ()))
@@ -110,13 +119,13 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                     raise Unfit("vLLM cannot obey both that and a grammar")
                 if outputs and outputs.get("grammar") and _forbids_every_call(request):
                     raise Unfit("the `grammar` names none of them. Make one strict")
-                if outputs and (grammar := _grammar(outputs)) not in tried:
-                    if grammar[0] == "json_schema" and request.get("tool_choice") == "required":
-                        _check_nestable(grammar[1])
-                    if (tried or _wants_an_object(request)) and grammar[0] == "structural_tag":
-                        outputs["structural_tag"] = _without_free_text(grammar[1], request)
-                        grammar, answer = _grammar(outputs), JSONResponse(rendered)
-                    await trials.run_once(tenant, salt, grammar)
+                if outputs and _grammar(outputs) not in tried:
+                    _mend_grammar_of_calls(outputs, request, tried)
+                    await trials.run_once(tenant, salt, _grammar(outputs))
+                    answer = JSONResponse(rendered)
+        if answer.status_code == 200 and any(map(request.get, BANNING)):
+            field = "thinking_token_budget"
+            _check_budget(json.loads(bytes(answer.body)), request, scope["app"].state)
         if images and answer.status_code == 200 and scope["path"].endswith("/render"):
             field = "messages"
             answer = JSONResponse(with_images(json.loads(bytes(answer.body)), images))
@@ -190,7 +199,52 @@ def _wants_an_object(request: dict[str, Any]) -> bool:
     return bool((request.get("response_format") or {}).get("type") == "json_object")
 
 
-def _without_free_text(text: str, request: dict[str, Any]) -> str:
+def _mend_grammar_of_calls(
+    outputs: dict[str, Any], request: dict[str, Any], own: list[Grammar]
+) -> None:
+    """For a grammar that vLLM has made, perhaps around the client's `own`."""
+    kind, text = _grammar(outputs)
+    tools = [it["function"].get("parameters") for it in request.get("tools", [])]
+    contents = [json.loads(it) for kind, it in own if kind == "json_schema"]
+
+    def as_arguments(schema: Any) -> Any:
+        """A call's arguments are an object, whatever else its schema allows."""
+        if schema is True or schema == {}:
+            return schema if schema in contents else {"type": "object"}
+        is_theirs = schema and schema in tools and schema not in contents
+        if (
+            is_theirs
+            and "object" in schema.get("type", "object")
+            and '"#"' not in json.dumps(schema)
+        ):
+            return schema | {"type": "object"}
+        return schema
+
+    def mend(format: Any) -> None:
+        if isinstance(format, dict) and format.get("type") == "json_schema":
+            format["json_schema"] = as_arguments(format["json_schema"])
+        elif isinstance(format, dict | list):
+            for it in format.values() if isinstance(format, dict) else format:
+                mend(it)
+
+    if kind == "structural_tag":
+        tag = json.loads(text)
+        if own or _wants_an_object(request):
+            _drop_free_text(tag, request)
+        if all(kind != "structural_tag" for kind, _ in own):
+            mend(tag)
+            tag[CHECKED] = True
+        outputs[kind] = json.dumps(tag)
+    elif kind == "json_schema" and request.get("tool_choice") == "required":
+        _check_nestable(text)
+        outputs["json"] = calls = json.loads(text)
+        for call in (it["properties"] for it in calls.get("items", {}).get("anyOf", [])):
+            call |= {key: as_arguments(call[key]) for key in call.keys() - {"name"}}
+    elif kind == "json_schema" and _forces_a_call(request):
+        outputs["json"] = as_arguments(json.loads(text))
+
+
+def _drop_free_text(tag: dict[str, Any], request: dict[str, Any]) -> None:
     """Where calls take the place of a client's format, vLLM would allow any text after the first."""
 
     def alone(calls: dict[str, Any]) -> dict[str, Any]:
@@ -198,13 +252,11 @@ def _without_free_text(text: str, request: dict[str, Any]) -> str:
         one = {"type": "sequence", "elements": [{"type": "or", "elements": calls["tags"]}, padding]}
         return one if calls.get("stop_after_first") else {"type": "plus", "content": one}
 
-    tag = json.loads(text)
     match tag.get("format"):
         case {"type": "or", "elements": [{"type": "triggered_tags"} as calls, _]}:
             tag["format"]["elements"][0] = alone(calls)
         case {"type": "triggered_tags"} as calls if _forces_a_call(request):
             tag["format"] = alone(calls)
-    return json.dumps(tag)
 
 
 def _check_nestable(schemas: str) -> None:
@@ -213,7 +265,21 @@ def _check_nestable(schemas: str) -> None:
         raise Unfit("a `$ref` to `#` cannot be enforced here. Point it at one of `$defs`")
 
 
-def _last_tokens(bad_words: list[str], tokenizer: Any) -> set[int]:
+def _check_budget(rendered: Any, request: dict[str, Any], state: Any) -> None:
+    """The engine must be able to write the end of the reasoning, if the budget can be spent."""
+    first = rendered[0] if isinstance(rendered, list) else rendered
+    params = first["sampling_params"]
+    budget, tokens_max = params.get("thinking_token_budget"), params.get("max_tokens", 16)
+    if budget is None or first.get("reasoning_ended") or budget >= tokens_max:
+        return
+    end = list(getattr(state.vllm_config.reasoning_config, "reasoning_end_token_ids", None) or ())
+    words = _encoded(request.get("bad_words") or [], state.online_renderer.renderer.get_tokenizer())
+    has_bad_word = any(end[at : at + len(it)] == it for it in words for at in range(len(end)))
+    if has_bad_word or not {*end} <= {*(request.get("allowed_token_ids") or end)}:
+        raise Unfit("`allowed_token_ids` or `bad_words` forbids the tag that ends the reasoning")
+
+
+def _encoded(bad_words: list[str], tokenizer: Any) -> list[list[int]]:
     """vLLM's runner for GPUs is the first to count their tokens, and too many end its engine."""
     from vllm import envs
 
@@ -223,5 +289,5 @@ def _last_tokens(bad_words: list[str], tokenizer: Any) -> set[int]:
         forms = [space + it.lstrip() for it in bad_words for space in ("", " ")]
         encoded = [tokenizer.encode(it, add_special_tokens=False) for it in forms]
         if sum(map(len, encoded)) <= limit:
-            return {it[-1] for it in encoded if it}
+            return [it for it in encoded if it]
     raise Unfit(f"it may have {limit // 2} tokens in all")

@@ -9,13 +9,14 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from .lark import EMPTY, Body, Rules, either, repeated, then
-from .objects import Layout, object_of
+from .objects import Layout, Member, object_of, required_in, schemas_for
 from .ranges import bounds_of, listed_numbers, numbers
 from .strings import IN_JSON, Spelling, fits, strings
 from .subschemas import OWN_KEYWORDS, Branch, Schema, Subschemas, counts_of, rest_of, types_of
 
 TYPE_NAMES = {type(None): "null", bool: "boolean", int: "integer", float: "number", str: "string"}
 TYPE_NAMES |= {list: "array", dict: "object"}
+CONTAINERS = {"array", "object"}
 WORDS = [None, True, False]
 
 
@@ -33,6 +34,7 @@ class Values:
         # By the identities of a branch's schemas, which `subschemas` keeps.
         self._ways: dict[tuple[int, ...], Ways] = {}
         self._values: dict[tuple[int, ...], Body] = {}
+        self._finite: set[tuple[str | int, ...]] = set()
         space = rules.terminal(repeated(r"/[ \t\r\n]/", 0, spaces_max))
         before, after = f'{space} "{{}}"'.format, f'"{{}}" {space}'.format
         self._comma, self._colon = (rules.terminal(f"{before(it)} {space}") for it in ",:")
@@ -67,7 +69,8 @@ class Values:
             values = [it for it in listed if type(it) in (int, float) and low <= it <= high]
             figures = self.rules.terminal(listed_numbers(values, is_integer))
         # A container may hold another of its kind, so it is named before it is written.
-        name = self.rules.new_name() if types & {"array", "object"} else ""
+        types = {it for it in types & CONTAINERS if listed or self._can_end(branch, it)}
+        name = self.rules.new_name() if types else ""
         self._ways[key] = Ways(words, figures, name)
         if name:
             self.rules.define(name, body := self._containers(branch, types, listed))
@@ -82,6 +85,27 @@ class Values:
             self._values[key] = self.rules.rule(either([self.strings(branch, IN_JSON), *ways]))
         return self._values[key]
 
+    def _can_end(self, branch: Branch, kind: str, outer: frozenset[Any] = frozenset()) -> bool:
+        """Whether an array or an object can be written that needs no other of its kind within it."""
+        key = kind, *map(id, branch)
+        if key in self._finite or key in outer:
+            return key in self._finite
+
+        def has_a_value(schemas: list[Any]) -> bool:
+            return any(
+                it not in CONTAINERS or listed_in(way) or self._can_end(way, it, outer | {key})
+                for way in self.subschemas.branches(schemas)
+                for it in sorted(types_of(way), key=CONTAINERS.__contains__)
+            )
+
+        if kind == "object":
+            needed = [schemas_for(it, branch) for it in required_in(branch)]
+        else:
+            needed = _schemas_of_items(branch)[: counts_of(branch, "Items")[0]]
+        if all(map(has_a_value, needed)):
+            self._finite.add(key)
+        return key in self._finite
+
     def _containers(self, branch: Branch, types: set[str], listed: list[Any] | None) -> Body:
         if listed is None:
             array = self._array(branch) if "array" in types else ""
@@ -93,17 +117,13 @@ class Values:
             self.rules.left_out |= it.keys() & OWN_KEYWORDS - {"type", "const", "enum"}
         return either(self.value([_schema_of(it)]) for it in containers)
 
-    def _member(self, name: Body, schemas: list[Any]) -> Body:
-        return then(self.rules.terminal(name), self._colon, self.value(schemas))
+    def _member(self, name: Body, schemas: list[Any]) -> Member:
+        return Member(then(self.rules.terminal(name), self._colon, self.value(schemas)))
 
     def _array(self, branch: Branch) -> Body:
         least, most = counts_of(branch, "Items")
-        lists = [*map(_items_of, branch)]
-        count = max([1, *(len(first) for first, _ in lists)])
-        *items, rest = (
-            self.value(first[index] if index < len(first) else rest for first, rest in lists)
-            for index in range(count + 1)
-        )
+        *items, rest = map(self.value, _schemas_of_items(branch))
+        count = len(items)
         if most is not None and most < least:
             return ""
         more = None if most is None else max(most - count, 0)
@@ -137,6 +157,13 @@ def _schema_of(container: list[Any] | dict[str, Any]) -> Schema:
     properties = {name: {"const": it} for name, it in container.items()}
     closed = {"type": "object", "required": [*container], "additionalProperties": False}
     return closed | {"properties": properties}
+
+
+def _schemas_of_items(branch: Branch) -> list[list[Any]]:
+    """Those of each of an array's first items, which are one or more, and last those of the rest."""
+    lists = [*map(_items_of, branch)]
+    count = max([1, *(len(first) for first, _ in lists)])
+    return [[it[at] if at < len(it) else rest for it, rest in lists] for at in range(count + 1)]
 
 
 def _items_of(schema: Schema) -> tuple[list[Any], Any]:

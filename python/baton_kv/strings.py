@@ -84,4 +84,4 @@ def _patterns_of(rules: Rules, branch: Branch) -> list[str]:
         raise ValueError(f"the `format` `{unchecked}` cannot be enforced")
     patterns = {it: pattern for it in formats if (pattern := pattern_of_format(it))}
     rules.left_out |= {f"format: {it}" for it in patterns if it not in WHOLE_FORMATS}
-    return [*values_of(branch, "pattern"), *patterns.values()]
+    return [*values_of(branch, "pattern") * rules.has_patterns, *patterns.values()]

@@ -9,7 +9,7 @@ from itertools import groupby, takewhile
 from typing import Any, NamedTuple
 
 from ._matcher import searching
-from .arguments import SPACE, STYLES, arguments
+from .arguments import SPACE, STYLES, arguments, padded
 from .lark import ANY_TEXT, EMPTY, Body, Rules, either, literal, repeated, then, without
 from .schemas import Values
 
@@ -39,8 +39,9 @@ def _is_optional_and_closed(it: Format) -> bool:
 
 
 class Tags:
-    def __init__(self, rules: Rules, spaces_max: int | None) -> None:
-        self._rules, self._spaces_max = rules, spaces_max
+    def __init__(self, rules: Rules, spaces_max: int | None, is_checked: bool) -> None:
+        """Unless the format is a client's own tag, the gateway parses and checks the answer."""
+        self._rules, self._spaces_max, self._is_checked = rules, spaces_max, is_checked
         self._schemas: dict[str, Parts] = {}
 
     def body(self, format: Format) -> Body:
@@ -62,10 +63,11 @@ class Tags:
                 short = repeated("/(?s:.)/", 0, it.get("max_chars"))
                 return [Part(f"({without([*it.get('excludes', []), *ends])} & {short})")]
             case "json_schema" | "qwen_xml_parameter":
-                # Hermes's format has each tool twice.
-                if (key := repr((it, QWENS_END in ends))) not in self._schemas:
-                    self._schemas[key] = self._schema(it, ends)
-                return self._schemas[key]
+                return self._schema(it, QWENS_END in ends, "")
+            case "sequence" if self._is_section(it["elements"]):
+                start, calls, end = it["elements"]
+                middle = self._calls(calls, [end["value"]])
+                return [*self._parts(start, []), *middle, *self._parts(end, [])]
             case "sequence":
                 elements = [self._parts(each, ends) for each in it["elements"]]
                 for each, following in zip(it["elements"], elements[1:], strict=False):
@@ -85,6 +87,8 @@ class Tags:
                 return self._repeated(self._parts(it["content"], ends), least, most)
             case "tag":
                 return self._tag(it)
+            case "tags_with_separator" if self._has_calls(it) and ends:
+                return self._calls(it, ends)
             case "tags_with_separator":
                 one = self._either(map(self._tag, it["tags"]))
                 # A model's own template may put a newline where vLLM has no separator.
@@ -100,7 +104,39 @@ class Tags:
                 return self._amid_text(ways, it, ends, is_once=not it.get("loop", True))
         raise ValueError(f"a format of type `{kind}` cannot be enforced where it stands")
 
-    def _schema(self, it: Format, ends: Sequence[str]) -> Parts:
+    def _is_call(self, tag: Format) -> bool:
+        """Whether the gateway parses it as a call with its arguments between tags."""
+        return self._is_checked and tag["content"].get("style") in STYLES
+
+    def _has_calls(self, it: Format) -> bool:
+        if it.get("type") == "tags_with_separator":
+            return it["at_least_one"] and all(map(self._is_call, it["tags"]))
+        return it.get("type") == "tag" and self._is_call(it)
+
+    def _is_section(self, elements: list[Format]) -> bool:
+        is_framed = [it.get("type") for it in elements[::2]] == ["const_string"] * 2
+        return is_framed and len(elements) == 3 and self._has_calls(elements[1])
+
+    def _calls(self, it: Format, ends: Sequence[str]) -> Parts:
+        """A call's end shows only by what follows it, so the two are one terminal."""
+        tags, is_once = it.get("tags", [it]), it.get("stop_after_first", True)
+        end = Part(then(SPACE, padded(tags[0]["end"].strip()), SPACE))
+        sequels = [*ends, *["".join(tags[0]["begin"].partition('"')[:2])] * (not is_once)]
+        whole = then(end.body, either(map(literal, sequels)))
+        calls = [
+            [Part(literal(tag["begin"])), *self._schema(tag["content"], False, whole)[:1]]
+            for tag in tags
+        ]
+        more = self._either([end, *call] for call in calls)
+        return [*self._either(calls), *([] if is_once else self._repeated(more, 0, None)), end]
+
+    def _schema(self, it: Format, wraps_in_newlines: bool, call_end: Body) -> Parts:
+        # Hermes's format has each tool twice.
+        if (key := repr((it, wraps_in_newlines, call_end))) not in self._schemas:
+            self._schemas[key] = self._new_schema(it, wraps_in_newlines, call_end)
+        return self._schemas[key]
+
+    def _new_schema(self, it: Format, wraps_in_newlines: bool, call_end: Body) -> Parts:
         root = it["json_schema"]
         style = "qwen_xml" if it["type"] == "qwen_xml_parameter" else it.get("style", "json")
         limits = [n for n in (self._spaces_max, it.get("max_whitespace_cnt")) if n is not None]
@@ -111,7 +147,7 @@ class Tags:
             return [Part(values.value([root, *[{"type": "object"}] * is_object]), is_regular=False)]
         if style not in STYLES:
             raise ValueError(f"the style `{style}` cannot be enforced")
-        body = arguments(values, root, style, wraps_in_newlines=QWENS_END in ends)
+        body = arguments(values, root, style, wraps_in_newlines, call_end)
         return [Part(body, is_regular=False), Part(SPACE)]
 
     def _tag(self, it: Format, said: str = "") -> Parts:
@@ -119,6 +155,10 @@ class Tags:
         begin, ends = it["begin"], it["end"] if isinstance(it["end"], list) else [it["end"]]
         if it["content"].get("style") in STYLES:
             ends = [end.lstrip("\n") if isinstance(end, str) else end for end in ends]
+        if self._is_call(it) and len(ends) == 1 and ends[0].endswith("tool_call>"):
+            end = padded(ends[0])
+            call = self._schema(it["content"], QWENS_END in ends, then(SPACE, end))
+            return [Part(literal(begin.removeprefix(said))), *call, Part(end)]
 
         def text_or_token(mark: str | Format) -> Parts:
             return [Part(literal(mark))] if isinstance(mark, str) else self._parts(mark, [])

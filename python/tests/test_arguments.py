@@ -65,13 +65,13 @@ def forced_call(name: str, rules: Json) -> Callable[[str], bool]:
     return judge_of_tag(tag_of_call(name, rules))
 
 
-def tag_of_call(name: str, rules: Json) -> str:
+def tag_of_call(name: str, rules: Json, choice: str = "") -> str:
     tool = {"type": "function", "function": {"name": "w", "parameters": rules, "strict": True}}
     chosen = {"type": "function", "function": {"name": "w"}}
-    request = ChatCompletionRequest(messages=[], tools=[tool], tool_choice=chosen)
+    request = ChatCompletionRequest(messages=[], tools=[tool], tool_choice=choice or chosen)
     model = ToolParserManager.get_tool_parser(name).structural_tag_model
     tag = get_model_structural_tag(model, request.tools, request.tool_choice, reasoning=False)
-    return str(tag.model_dump_json())
+    return json.dumps(json.loads(tag.model_dump_json()) | {"baton_checked": True})
 
 
 def parsed(name: str, rules: Json, texts: list[str], is_strict: bool = False) -> list[Json]:
@@ -198,3 +198,62 @@ def test_an_argument_that_its_parser_would_misread_is_refused(rules: Json) -> No
 def test_an_argument_keeps_its_type_wherever_that_stands(rules: Json) -> None:
     allows = written_as("qwen_xml", rules)
     assert allows("<parameter=x>1</parameter>") and not allows("<parameter=x>a</parameter>")
+
+
+# For each parser: the section's start, a call's start, an argument's two tags, a call's end and the section's.
+MARKUP = {
+    "qwen3_coder": ("<tool_call>\n", "<function=w>\n", "<parameter={}>\n", "\n</parameter>\n", "</function>\n", "</tool_call>"),
+    "mimo": ("<tool_call>", "<function=w>", "<parameter={}>", "</parameter>", "</function>", "</tool_call>"),
+    "glm45": ("", "<tool_call>w\n", "<arg_key>{}</arg_key>\n<arg_value>", "</arg_value>\n", "</tool_call>", ""),
+    "minimax_m2": ("\n<minimax:tool_call>\n", '<invoke name="w">\n', '<parameter name="{}">', "</parameter>\n", "</invoke>\n", "</minimax:tool_call>"),
+    "deepseek_v32": ("\n\n<｜DSML｜function_calls>\n", '<｜DSML｜invoke name="w">\n', '<｜DSML｜parameter name="{}" string="true">', "</｜DSML｜parameter>\n", "</｜DSML｜invoke>\n", "</｜DSML｜function_calls>"),
+}  # fmt: skip
+PAIR = {"type": "object", "required": ["x", "y"], "additionalProperties": False}
+
+
+def written_call(name: str, **values: str) -> str:
+    section, start, opening, closing, *ends = MARKUP[name]
+    arguments = (opening.format(key) + it + closing for key, it in values.items())
+    return "".join([section, start, *arguments, *ends])
+
+
+@pytest.mark.parametrize("choice", ["", "required", "auto"])
+@pytest.mark.parametrize("name", MARKUP)
+def test_a_grammar_and_its_parser_agree_on_where_a_value_ends(name: str, choice: str) -> None:
+    rng, (*_, closing, call_end, section_end) = random.Random(0), MARKUP[name]
+    end = closing.strip()
+    parts = [end, end, end, "\n", " ", "a", "<", "<b>", "</b>", "<param", call_end.strip()]
+    values = ["".join(rng.choices(parts, k=rng.randint(1, 5))) for _ in range(150)]
+    # With no section, nothing more is needed to end a call.
+    values = [it for it in values if section_end or not re.search(rf"{end}\s*{call_end}", it)]
+    calls = [{"x": one, "y": other} for one, other in zip(values, values[::-1], strict=True)]
+    texts = [written_call(name, **it) for it in calls]
+    for limits in [{}, {"minLength": 1}, {"maxLength": 200}, {"pattern": "^[^@]*$"}]:
+        rules = PAIR | {"properties": dict.fromkeys("xy", STRING | limits)}
+        allows = judge_of_tag(tag_of_call(name, rules, choice))
+        for call, text, answer in zip(calls, texts, parsed(name, rules, texts, True), strict=True):
+            assert allows(text), (limits, text)
+            assert json.loads(answer["calls"][0]["arguments"]) == call, (limits, text)
+
+
+@pytest.mark.parametrize("choice", ["", "required", "auto"])
+@pytest.mark.parametrize("name", MARKUP)
+def test_a_model_is_led_on_from_an_early_end_or_an_extra_argument(name: str, choice: str) -> None:
+    _, _, opening, closing, *ends = MARKUP[name]
+    rules, end = PAIR | {"properties": dict.fromkeys("xy", STRING)}, "".join(ends)
+    allows = judge_of_tag(tag_of_call(name, rules, choice))
+    early = written_call(name, x="a")
+    extra = written_call(name, x="a", y="b").removesuffix(end) + opening.partition("{")[0]
+    for begun, rest in [(early, opening.format("y") + "b" + closing + end), (extra, end)]:
+        assert allows(begun, is_whole=False) and not allows(begun)
+        assert not allows(begun + "z", is_whole=False) and allows(begun + rest)
+        [answer] = parsed(name, rules, [begun + rest], is_strict=True)
+        assert [json.loads(it["arguments"]) for it in answer["calls"]] == [{"x": "a", "y": "b"}]
+        assert not (answer["error"] or answer["content"])
+
+
+def test_a_string_that_has_no_room_for_its_closing_tag_ends_there() -> None:
+    for limits in [{"maxLength": 3}, {"pattern": "^a+$"}, {"format": "hostname"}]:
+        allows = forced_call("qwen3_coder", taking(STRING | limits))
+        start = "<tool_call>\n<function=w>\n<parameter=x>\naaa\n</parameter>\n"
+        assert allows(start + "</f", is_whole=False) and not allows(start + "a", is_whole=False)

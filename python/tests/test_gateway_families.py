@@ -112,6 +112,20 @@ def test_a_call_that_is_forced_is_made(fleet: Fleet, family: Family) -> None:
         assert_means(fleet, family, body, "", [("edit", ARGUMENTS)])
 
 
+@pytest.mark.parametrize("budget", [{}, {"thinking_token_budget": 300}], ids=str)
+def test_a_call_is_forced_in_a_format_that_has_no_grammar(
+    fleet: Fleet, family: Family, budget: Json
+) -> None:
+    if family.tool_parser not in ("gemma4", "minimax_m3"):
+        pytest.skip("vLLM has a grammar for it")
+    fields, api = budget | {"tool_choice": "required", "max_tokens": 400}, fleet.gateways[0].api
+    at_once = asking(family, "", False) | {"messages": chat(saying(family.call))["messages"]}
+    for body in [asking(family, TEXT, False), at_once]:
+        [choice] = admitted(api + ROUTE, body | fields).json()["choices"]
+        assert choice["message"]["tool_calls"][0]["function"]["name"] == "edit"
+    assert meaning(choice["message"]) == ("", "", [("edit", ARGUMENTS)])
+
+
 def test_a_budget_for_thinking_gets_no_request_refused(fleet: Fleet, family: Family) -> None:
     messages = asking(family, family.content.replace("@", TEXT))["messages"]
     body = {

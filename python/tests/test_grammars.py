@@ -8,9 +8,22 @@ from itertools import product
 from typing import Any
 
 import pytest
+import torch
 from clients import Json
 from jsonschema import Draft202012Validator
-from matching import AWKWARD, COMPILER, INTEGER, STRING, judge, judge_of_tag, random_answer, tag
+from matching import (
+    AWKWARD,
+    COMPILER,
+    INTEGER,
+    STRING,
+    TOKENS,
+    judge,
+    judge_of_tag,
+    random_answer,
+    tag,
+)
+
+from baton_kv.masks import Answer
 
 OPEN = {"properties": {"a": INTEGER}, "additionalProperties": True}
 NAMES = ["a", "ab", "é", 'a"', "a\\", "a\n", ""]
@@ -162,3 +175,45 @@ def test_random_answers_to_random_schemas_satisfy_them() -> None:
                 exact = json.loads(json.dumps(rules).replace('$"', r'\\Z"'))
                 assert Draft202012Validator(exact).is_valid(json.loads(text)), (rules, text)
     assert answers > 2000
+
+
+@pytest.mark.parametrize("pattern", ["((a{1,50}){1,50}){1,50}", "([a-z]{1,100} ?){1,100}"])
+def test_a_grammar_that_passes_its_trial_can_be_followed_to_its_end(pattern: str) -> None:
+    schema = json.dumps(STRING | {"pattern": f"^{pattern}$"})
+    for kind, grammar, quote in [("json_schema", schema, b'"'), ("regex", pattern, b"")]:
+        [matcher] = COMPILER.compile(kind, grammar).matchers
+        for token in quote + b"a" * 900 + quote:
+            assert any(matcher.mask()) and matcher.take(token)
+        assert matcher.may_end()
+
+
+@pytest.mark.parametrize("has_masks", [True, False])
+def test_a_stop_token_that_a_grammar_needs_is_text(has_masks: bool) -> None:
+    stops, mask = [*b"yz"], torch.zeros(1, -(-len(TOKENS) // 32), dtype=torch.int32)
+    matchers = COMPILER.compile("regex", "[nz]yo").matchers
+    answer = Answer(matchers, None, TOKENS, {0, *stops}, set(), stops)
+    assert answer.validate_tokens([*b"z"]) == []
+    for token in b"nyoz":
+        if has_masks:
+            answer.fill_bitmask(mask, 0)
+            assert mask[0, token // 32] >> token % 32 & 1
+        assert not answer.is_terminated() and answer.accept_tokens("id", [token])
+    assert answer.is_terminated() and stops == [*b"z"]
+
+
+def test_a_value_that_could_never_end_is_not_begun() -> None:
+    link = {"$ref": "#/$defs/it"}
+    chain = {"type": "object", "properties": {"next": link}, "required": ["next"]}
+    for endless in [chain, {"type": "array", "items": {"anyOf": [link, chain]}, "minItems": 1}]:
+        with pytest.raises(ValueError, match="no answer could keep to it"):
+            judge(link | {"$defs": {"it": endless}})
+        allows = judge({"anyOf": [link, INTEGER], "$defs": {"it": endless}})
+        assert allows("1") and not any(allows(it, is_whole=False) for it in "[{")
+    assert judge(link | {"$defs": {"it": {"anyOf": [chain, INTEGER]}}})('{"next": {"next": 1}}')
+
+
+def test_an_integers_bound_may_be_the_largest_double() -> None:
+    largest = 1.7976931348623157e308
+    for limits in [{"maximum": largest}, {"exclusiveMaximum": largest, "minimum": -largest}]:
+        allows = judge(INTEGER | limits)
+        assert allows("7") and allows("-7") and allows("1" + "0" * 308) and not allows("2" * 309)

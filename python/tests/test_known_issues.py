@@ -1,14 +1,15 @@
 """Open bugs. Each has a line in docs/known-issues.md."""
 
+import json
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import pytest
-from matching import COMPILER, INTEGER, STRING, TOKENS, judge
-from trier import Trier, schema
+from matching import COMPILER, STRING, tag
+from test_arguments import forced_call, taking
+from trier import Trier
 
-from baton_kv.masks import Answer
 from baton_kv.params import read_wanted
 from baton_kv.trials import Unfit
 
@@ -17,6 +18,22 @@ from baton_kv.trials import Unfit
 def trier() -> Iterator[Trier]:
     with closing(Trier()) as trier:
         yield trier
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError)
+def test_a_tag_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier) -> None:
+    text = json.dumps(tag({"type": "regex", "pattern": "((a{1,50}){1,50}){1,50}"}))
+    with suppress(Unfit):
+        trier.run(("own_tag", text))
+        [matcher] = COMPILER.compile("structural_tag", text).matchers
+        for token in b"a" * 300:
+            assert any(matcher.mask()) and matcher.take(token)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_string_with_any_pattern_may_quote_its_closing_tag() -> None:
+    allows = forced_call("mimo", taking(STRING | {"pattern": ";$"}))
+    assert allows("<tool_call><function=w><parameter=x>a;</parameter>b;", is_whole=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -30,29 +47,6 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_grammar(grammar[1])
         assert time.process_time() - began < 1
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError)
-def test_a_schema_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier) -> None:
-    rules = STRING | {"pattern": "^((a{1,50}){1,50}){1,50}$"}
-    with suppress(Unfit):
-        trier.run(grammar := schema(rules))
-        [matcher] = COMPILER.compile(*grammar).matchers
-        for token in b'"' + b"a" * 300 + b'"':
-            assert any(matcher.mask()) and matcher.take(token)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_stop_token_that_a_grammar_needs_ends_its_answer() -> None:
-    matchers = COMPILER.compile("regex", "y").matchers
-    assert Answer(matchers, None, TOKENS, {ord("y")}, set()).accept_tokens("id", [ord("y")])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_property_that_comes_early_is_not_bent_into_an_earlier_one() -> None:
-    properties = {"tax_rate": INTEGER, "total": INTEGER, "tax": INTEGER}
-    allows = judge({"properties": properties, "required": ["total", "tax"]})
-    assert allows('{"tax"', is_whole=False) or not allows('{"tax', is_whole=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -1,6 +1,7 @@
 """Which properties an object's grammar allows, and in what order."""
 
 import json
+import random
 from itertools import permutations
 
 import pytest
@@ -68,3 +69,28 @@ def test_an_object_may_have_more_properties_than_a_rule_has_flags(is_required):
 
 def test_a_map_may_have_thousands_of_names():
     assert judge({"type": "object", "additionalProperties": INTEGER})(in_json(range(3000)))
+
+
+def test_a_property_that_comes_early_is_not_bent_into_an_earlier_one():
+    properties = {"tax_rate": INTEGER, "total": INTEGER, "tax": INTEGER}
+    allows = judge({"properties": properties, "required": ["total", "tax"]})
+    assert allows('{"tax"', is_whole=False) or not allows('{"tax', is_whole=False)
+
+
+def test_a_name_that_can_be_begun_can_be_finished():
+    """And the schema's own order is always allowed, with nothing required left out."""
+    rng, pool = random.Random(0), "tax tax_rate tax_due ta total totals id idle name".split()
+    for _ in range(300):
+        names = rng.sample(pool, 5)
+        required = [f"{it}x" for it in range(rng.choice([0, 0, 40]))] + rng.sample(names, 3)
+        listed = [it for it in required if it not in names] + names
+        rules = CLOSED | {"properties": dict.fromkeys(listed, INTEGER), "required": required}
+        allows, written = judge(rules), listed[:-5]
+        assert allows(in_json(listed))
+        for _ in names:
+            start = in_json([*written, ""]).removesuffix('": 1}')
+            unwritten = [it for it in names if it not in written]
+            ways = [it for it in unwritten if allows(f'{start}{it}"', is_whole=False)]
+            assert ways == [it for it in unwritten if allows(start + it[:3], is_whole=False)], rules
+            assert allows(in_json(written)) == ({*required} <= {*written})
+            written.append(rng.choice(ways))

@@ -133,7 +133,8 @@ def test_a_clients_grammar_and_a_tools_may_each_be_drafted_and_taken_back() -> N
 
 
 def test_a_matcher_that_meets_a_limit_fails_its_request_and_does_not_end_it() -> None:
-    it = Answering(regex=" a(.*[aeio].{12}){300}")
+    """The gateway does not check a client's own tag, so no looser grammar can take its place."""
+    it = Answering(**tag(type="regex", pattern=" a(.*[aeio].{12}){300}"))
     for token in it.encode(" a" * 200):
         if it.allowed() == {END}:
             break

@@ -15,8 +15,10 @@ import pytest
 import vllm
 from clients import Json
 from fleet import MODEL
+from matching import judge
 from starlette.responses import JSONResponse
 from starlette.types import Message, Receive, Scope, Send
+from test_arguments import tag_of_call
 from tokenizers import Tokenizer, decoders, models
 from transformers import AutoTokenizer, TokenizersBackend
 from trier import Trier
@@ -279,3 +281,58 @@ def test_the_gateway_is_told_if_a_flag_makes_all_tools_strict(level: str) -> Non
     app = mock.Mock()
     app.state.online_renderer.parser = parser
     assert _parsers(app)["are_all_tools_strict"] == (level == "parameter")
+
+
+def rendering(trier: Trier, request: Json, rendered: Json) -> Json:
+    """What a gateway gets if vLLM renders a request so. Token 7 ends the reasoning."""
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": json.dumps(request).encode()}
+
+    renderer = SimpleNamespace(get_tokenizer=lambda: AutoTokenizer.from_pretrained(MODEL))
+    config = SimpleNamespace(reasoning_config=SimpleNamespace(reasoning_end_token_ids=[7]))
+    state = SimpleNamespace(online_renderer=SimpleNamespace(renderer=renderer), vllm_config=config)
+    scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
+    answer = render(JSONResponse(rendered), trier.trials, scope, receive)
+    return dict(json.loads(bytes(trier.loop.run_until_complete(answer).body)))
+
+
+def test_a_budget_that_could_not_end_the_reasoning_is_refused(trier: Trier) -> None:
+    end = AutoTokenizer.from_pretrained(MODEL).decode([7])
+    for fields, budget, has_ended, is_refused in [
+        ({"allowed_token_ids": [50]}, 4, False, True),
+        ({"bad_words": ["Wait", end]}, 4, False, True),
+        ({"allowed_token_ids": [7, 50], "bad_words": ["Wait"]}, 4, False, False),
+        ({"allowed_token_ids": [50]}, 20, False, False),
+        ({"allowed_token_ids": [50]}, 4, True, False),
+    ]:
+        params = {"thinking_token_budget": budget, "max_tokens": 20}
+        answer = rendering(trier, fields, {"sampling_params": params, "reasoning_ended": has_ended})
+        assert ("error" in answer) == is_refused, (fields, budget, has_ended)
+
+
+@pytest.mark.parametrize("parameters", [None, {}, {"required": ["a"]}], ids=str)
+def test_a_calls_arguments_are_held_to_an_object(trier: Trier, parameters: Any) -> None:
+    tools = [{"type": "function", "function": {"name": "w", "parameters": parameters}}]
+    listed = get_json_schema_from_tools("required", [ChatCompletionToolsParam(**tools[0])])
+    tagged = '<tool_call>{"name": "w", "arguments": %s}</tool_call>'
+    for kind, grammar, call in [
+        ("structural_tag", tag_of_call("hermes", parameters), tagged),
+        ("json", listed, '[{"name": "w", "parameters": %s}]'),
+    ]:
+        rendered = {"sampling_params": {"structured_outputs": {kind: grammar}}}
+        answer = rendering(trier, {"tools": tools, "tool_choice": "required"}, rendered)
+        grammar = answer["sampling_params"]["structured_outputs"][kind]
+        allows = judge(grammar, kind.replace("json", "json_schema"))
+        assert allows(call % '{"a": 1}') and not allows(call % "1"), kind
+
+
+def test_a_text_that_no_tokens_can_spell_is_refused(trier: Trier) -> None:
+    """SmolLM2 has no token with the byte 4."""
+    for outputs, is_refused in [
+        ({"choice": ["a\x04"]}, True),
+        ({"regex": "ab\x04"}, True),
+        ({"choice": ["a\x04", "b"]}, False),
+    ]:
+        answer = rendering(trier, {"structured_outputs": outputs}, {"sampling_params": {}})
+        assert ("error" in answer) == is_refused, outputs

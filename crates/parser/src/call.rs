@@ -85,6 +85,13 @@ impl Call {
         fault.map_or(Ok(()), |it| Err(Error::new(format!("the call of `{:.64}` {it}", self.name))))
     }
 
+    /// Whether the arguments so far keep to the schema of a tool with its name.
+    pub(crate) fn could_end(&self, tools: &Tools, checker: &mut Checker) -> bool {
+        let given = Value::read(&format!("{}}}", self.arguments.text())).unwrap_or_default();
+        let mut schemas = tools.named(&self.name).iter().flat_map(|it| it.schema());
+        schemas.any(|it| matches!(checker.check(it, &given), Ok(None)))
+    }
+
     /// Ends a call that has passed its check.
     pub(crate) fn end(pieces: &mut Pieces) {
         pieces.push(Piece::Arguments("}".to_owned()));

@@ -427,6 +427,18 @@ impl CallFormat {
         self.section.as_ref().map_or(self.call_ends[0], |it| it.end)
     }
 
+    pub fn section_start(&self) -> Option<&'static str> {
+        self.section.as_ref().map(|it| it.start)
+    }
+
+    /// How a call of that tool begins, if only its markup and its name stand there.
+    pub fn start_of_call(&self, name: &str) -> Option<String> {
+        let (before, after) = self.call_starts[0].split_once(['@', '$'])?;
+        let [before, after] = [before, after].map(|it| it.replace('~', ""));
+        (self.naming == Naming::Plain && !after.is_empty())
+            .then(|| format!("{before}{name}{after}"))
+    }
+
     /// The markup that is left over if a value with no escapes was taken to end where it only quoted that.
     pub(crate) fn closer(&self) -> Option<&'static str> {
         match &self.arguments {
@@ -438,7 +450,7 @@ impl CallFormat {
     }
 
     /// Whether its markup around a call has that text.
-    pub(crate) fn uses(&self, text: &str) -> bool {
+    pub fn uses(&self, text: &str) -> bool {
         let section = self.section.iter().flat_map(|it| [it.start, it.end]);
         let lists =
             [self.call_starts, self.call_ends, self.wrappers].into_iter().flatten().copied();

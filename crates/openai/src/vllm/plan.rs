@@ -325,6 +325,7 @@ mod tests {
 
     use super::super::allowed::CHAT;
     use super::super::fields::{Draft, Template};
+    use super::super::forcing::Forcing;
     use super::*;
 
     /// A token is a byte.
@@ -507,6 +508,18 @@ mod tests {
             let why = refusal("hermes", body, Some(true));
             assert!(why.contains("lookaround"), "{why}");
         }
+    }
+
+    #[test]
+    fn a_call_is_forced_in_a_format_that_has_no_grammar() {
+        let start = |choice, is_tagged| {
+            let body = with_tools(json!({"tool_choice": choice}));
+            let setup = plan(json!({"tools": "gemma4"}), body, "", is_tagged).0;
+            let tag = Forcing::of(&Plan { setup, ..Plan::default() })?.structural_tag;
+            Some(tag["format"]["elements"][2]["elements"][0]["value"].clone())
+        };
+        assert_eq!(start("required", None), Some("<|tool_call>call:f{".into()));
+        assert_eq!([start("auto", None), start("required", Some(true))], [None, None]);
     }
 
     fn refusal(format: &str, body: Value, is_tagged: Option<bool>) -> String {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
+use super::forcing::Forcing;
 use super::plan::Plan;
 
 /// What is rendered crosses to decode in one frame, with the prompt.
@@ -63,7 +64,11 @@ impl<'a> Rendered<'a> {
             self.set("thinking_token_budget", &Value::Null);
         }
         let may_reason = self.reasoning_ended == Some(false);
-        if (may_reason && has_grammar)
+        if let Some(Forcing { structural_tag, reasoning_rules }) = Forcing::of(plan) {
+            let rules = reasoning_rules.map(|it| to_raw_value(&it).expect("it is JSON"));
+            (self.reasoning_ended, self.reasoning_parser_kwargs) = (Some(true), rules);
+            self.set("structured_outputs", &json!({"structural_tag": structural_tag.to_string()}));
+        } else if (may_reason && has_grammar)
             || (plan.thinking.is_some() && (may_reason || plan.setup.has_headers()))
         {
             let rules = plan.reasoning_rules().map(|it| to_raw_value(&it).expect("it is JSON"));

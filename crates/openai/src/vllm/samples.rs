@@ -66,3 +66,17 @@ pub(super) fn count(
         Error::invalid(Some(field), format!("`{field}` must be from {least} to {most}."))
     })
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::super::fields::{Draft, Template};
+
+    #[test]
+    #[should_panic(expected = "the drawn token has taken a place")]
+    fn a_completion_has_twenty_logprobs_beside_the_drawn_tokens() {
+        let body = br#"{"prompt": "Hi", "logprobs": 20}"#;
+        let draft = Draft::of(super::COMPLETIONS, body, Template::default().renderer()).unwrap();
+        let wanted = draft.demands.samples.logprobs.unwrap();
+        assert!(wanted.per_token > wanted.top, "the drawn token has taken a place");
+    }
+}

@@ -43,7 +43,11 @@ impl<'a> Walk<'a> {
                 "$recursiveRef" => return Err(Stop::Unreadable("`$recursiveRef`")),
                 "allOf" | "anyOf" | "oneOf" => parts.extend(rule.items()),
                 "not" => parts.push(rule),
-                "if" => parts.extend(["if", "then", "else"].iter().filter_map(|it| schema.get(it))),
+                "if" => {
+                    parts.push(rule);
+                    // A loop that only some values enter does not keep the others from being checked.
+                    survey.inner.extend(["then", "else"].iter().filter_map(|it| schema.get(it)));
+                }
                 "dependentSchemas" | "dependencies" if has_fields => {
                     parts.extend(rule.fields().map(|it| it.1))
                 }

@@ -763,13 +763,4 @@ mod known_issues {
         let read = |it| value("pythonic", &json!({}), &format!("[w(x={it})]"));
         assert!(["{1: 2}", "5.", r"'\101'", "'a' 'b'"].map(read) != ["?"; 4], "it is broken");
     }
-
-    /// vLLM has no grammar for it, so the request is neither held to its `tool_choice` nor refused.
-    #[test]
-    #[should_panic(expected = "it failed")]
-    fn a_call_is_forced_in_a_format_that_has_no_grammar() {
-        let tools = Some(Tools { choice: Choice::Required, ..tools("gemma4", json!({}), false) });
-        let shown = read(Setup { tools, is_free: true, ..Setup::default() }, "Hi");
-        assert!(!shown.ends_with('!'), "it failed");
-    }
 }
