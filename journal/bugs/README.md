@@ -524,3 +524,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Connector: its GPU memory was not set aside, and three more leads about GPUs](connector-gpu-memory-was-not-set-aside.md)
 - [Connector: the queue of tokens for vLLM's metrics had no bound](vllm-metrics-queue-had-no-bound.md)
 - [Sidecar: its four aborts on its connector's messages cannot be reached by a request](sidecar-aborts-on-its-connectors-messages.md)
+- [Parser: gpt-oss's calls came as raw markup, and rare literals broke their calls](stray-headers-and-rare-literals.md)

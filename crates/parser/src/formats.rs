@@ -54,18 +54,12 @@ pub(crate) enum Naming {
 pub(crate) enum Arguments {
     Json,
     Tags(Tags),
-    Literals(Literals),
+    /// As JSON with no quotes around names, and with this on each side of a string that has no escapes.
+    Literals(&'static str),
+    /// As the keyword arguments of a call in Python.
+    Source,
     /// As elements of XML that may nest, such as `<name>` and `</name>`, with this before each tag.
     Elements(&'static str),
-}
-
-/// Arguments that are each a name with no quotes, and a value as JSON or Python would write it.
-#[derive(Debug, PartialEq)]
-pub(crate) struct Literals {
-    pub(crate) name: &'static str,
-    /// What stands on each side of a string that has no escapes.
-    pub(crate) quote: Option<&'static str>,
-    pub(crate) end: char,
 }
 
 /// Arguments that are each written between two tags, with no quotes or escapes.
@@ -349,7 +343,7 @@ pub static CALL_FORMATS: &[CallFormat] = &[
         names: &["gemma4"],
         openers: &["<|tool_call>"],
         call_starts: &["<|tool_call>~call:$~{", "<|tool_call>~:$~{"],
-        arguments: Arguments::Literals(Literals { name: "@:", quote: Some(r#"<|"|>"#), end: '}' }),
+        arguments: Arguments::Literals(r#"<|"|>"#),
         call_ends: &["<tool_call|>"],
         ..USUAL
     },
@@ -367,7 +361,7 @@ pub static CALL_FORMATS: &[CallFormat] = &[
         opens_only_at_start: true,
         section: section("[", "]"),
         call_starts: &["$("],
-        arguments: Arguments::Literals(Literals { name: "$~=", quote: None, end: ')' }),
+        arguments: Arguments::Source,
         separator: Some(','),
         wrappers: &["<|python_start|>", "<|python_end|>"],
         ..USUAL
@@ -442,10 +436,9 @@ impl CallFormat {
     /// The markup that is left over if a value with no escapes was taken to end where it only quoted that.
     pub(crate) fn closer(&self) -> Option<&'static str> {
         match &self.arguments {
-            Arguments::Json => None,
+            Arguments::Json | Arguments::Source => None,
             Arguments::Tags(tags) => Some(tags.end),
-            Arguments::Literals(literals) => literals.quote,
-            Arguments::Elements(mark) => Some(mark),
+            Arguments::Literals(mark) | Arguments::Elements(mark) => Some(mark),
         }
     }
 

@@ -20,12 +20,10 @@ use crate::tools::Tools;
 /// Anything longer is content.
 const HEADER_BYTES_MAX: usize = 1024;
 
-/// A header with any other word, but for its recipient, is content.
-#[rustfmt::skip]
-const WORDS: &[&str] = &[
-    "", "|start|", "|channel|", "|constrain|", "|message|",
-    "assistant", "analysis", "commentary", "final", "json", "code",
-];
+const ROLE: &str = "assistant";
+
+/// A header with more words beside its role and its channel is no header, as in the `openai-harmony` library.
+const OTHER_WORDS_MAX: usize = 2;
 
 pub(crate) struct Harmony {
     tools: Option<Tools>,
@@ -48,6 +46,54 @@ enum Message {
         start: usize,
         sent: usize,
     },
+}
+
+/// What a header says. Models stray from its usual words, so only its special tokens give them a meaning.
+#[derive(Default)]
+struct Header<'a> {
+    channel: Option<&'a str>,
+    /// Its recipient, and the format of its content.
+    others: Vec<&'a str>,
+}
+
+impl<'a> Header<'a> {
+    /// `None` if it is no header of the assistant's.
+    fn of(text: &'a str) -> Option<Self> {
+        let mut header = Self::default();
+        // The prompt has the first header's start.
+        for (index, part) in text.split("<|").enumerate() {
+            let (token, rest) = if index == 0 { ("", part) } else { part.split_once("|>")? };
+            let mut words = rest.split_whitespace().peekable();
+            match token {
+                "" if index == 0 => _ = words.next_if_eq(&ROLE),
+                "start" if words.next().is_none_or(|it| it == ROLE) => {}
+                "channel" => header.channel = words.next_if(|it| !it.starts_with("to=")),
+                "constrain" | "message" => {}
+                _ => return None,
+            }
+            header.others.extend(words.filter(|&it| it != "to="));
+        }
+        (header.others.len() <= OTHER_WORDS_MAX).then_some(header)
+    }
+
+    /// Whether nothing is lost with its other words, which may be text or a misspelled recipient.
+    fn is_plain(&self) -> bool {
+        let is_markup = |it: &&str| it.starts_with("to=") || !it.contains(['=', '.']);
+        self.others.iter().all(|it| self.channel.is_some() && is_markup(it))
+    }
+
+    /// The name of the tool that it is for.
+    fn recipient(&self, is_offered: impl Fn(&str) -> bool) -> Option<&'a str> {
+        let is_final = self.channel == Some("final");
+        let addressed = self.others.iter().find_map(|it| it.strip_prefix("to="));
+        let recipient = addressed.or(self.others.first().copied())?;
+        let is_tool = match addressed {
+            Some(ROLE) => false,
+            Some(name) => !is_final || is_offered(name),
+            None => !is_final && is_offered(recipient),
+        };
+        recipient.strip_prefix("functions.").or(is_tool.then_some(recipient))
+    }
 }
 
 impl Harmony {
@@ -98,26 +144,23 @@ impl Harmony {
     }
 
     fn read_header(&mut self, end: usize, pieces: &mut Pieces) {
-        let header = mem::take(&mut self.written);
-        let words = header.split(['<', '>', ' ']);
-        let recipient = words.clone().find_map(|it| it.strip_prefix("to="));
-        let name = recipient.map(|it| it.strip_prefix("functions.").unwrap_or(it).to_owned());
-        let is_allowed = |name| self.tools.as_ref().is_some_and(|it| it.allow(name, self.calls));
-        let is_known = words.clone().filter(|it| !WORDS.contains(it)).count() == name.iter().len();
-        let channel = words.filter(|it| !it.is_empty()).skip_while(|&it| it != "|channel|").nth(1);
-        match (&name, channel.filter(|_| is_known)) {
-            (Some(name), _) if is_known && is_allowed(name) => {
+        let (Some(header), tools) = (Header::of(&self.written), self.tools.as_ref()) else {
+            return self.release_content(end, pieces);
+        };
+        let is_reasoning =
+            header.channel.is_some_and(|it| it.to_lowercase().starts_with("analysis"));
+        match header.recipient(|name| tools.is_some_and(|it| !it.named(name).is_empty())) {
+            Some(name) if tools.is_some_and(|it| it.allow(name, self.calls)) => {
                 self.calls += 1;
-                pieces.push(Piece::CallStart { id: None, name: name.clone() });
-                let (name, start) = (name.clone(), header.len());
-                (self.message, self.written) = (Message::Call { name, start, sent: start }, header);
+                pieces.push(Piece::CallStart { id: None, name: name.into() });
+                let start = self.written.len();
+                self.message = Message::Call { name: name.into(), start, sent: start };
             }
-            (None, Some("analysis")) => self.message = Message::Reasoning,
-            (None, Some("final" | "commentary")) => self.message = Message::Content,
-            _ => {
-                self.written = header;
-                self.release_content(end, pieces);
+            None if header.is_plain() => {
+                self.message = if is_reasoning { Message::Reasoning } else { Message::Content };
+                self.written.clear();
             }
+            _ => self.release_content(end, pieces),
         }
     }
 
@@ -167,12 +210,13 @@ fn may_be_header(text: &str) -> bool {
         let text = text.trim_start();
         text.starts_with(start) || start.starts_with(text)
     };
-    text.len() <= HEADER_BYTES_MAX && ["<|", "to="].into_iter().any(begins)
+    text.len() <= HEADER_BYTES_MAX && ["<|", "to=", "functions.", ROLE].into_iter().any(begins)
 }
 
 /// Whether the text is only the markup of a usual header, so that nothing is lost without it.
 fn is_start_of_header(text: &str) -> bool {
-    let text = text.strip_prefix("<|start|>").map_or(text, |it| it.trim_start_matches("assistant"));
+    let text = text.trim_start();
+    let text = text.strip_prefix("<|start|>").map_or(text, |it| it.trim_start_matches(ROLE));
     ["analysis", "commentary", "final"]
         .iter()
         .any(|it| format!("<|channel|>{it}").starts_with(text))

@@ -30,11 +30,6 @@ impl Python {
         self.quote.is_none() && self.held.is_empty()
     }
 
-    /// Begins or ends a string that no single quote can end.
-    pub(crate) fn set_long_string(&mut self, is_open: bool) {
-        self.quote = is_open.then_some(char::MAX);
-    }
-
     pub(crate) fn rewrite(&mut self, text: &str) -> String {
         let mut json = String::new();
         for character in text.chars() {
@@ -74,15 +69,15 @@ impl Python {
     }
 }
 
-/// Whether Python would print that JSON number just so.
-pub(crate) fn prints(number: &str) -> bool {
-    if !number.contains(['.', 'e', 'E']) {
-        return number != "-0";
-    }
-    let Ok(shortest) = number.parse().map(shortest) else { return false };
+/// That JSON number as Python would print it.
+pub(crate) fn printed(number: &str) -> String {
+    let is_float = number.contains(['.', 'e', 'E']);
+    let Some(shortest) = number.parse().ok().filter(|_| is_float).map(shortest) else {
+        return if number == "-0" { "0" } else { number }.into();
+    };
     match shortest.split_once('e').map(|it| (it.0, it.1.parse::<i32>())) {
-        Some((digits, Ok(exponent))) => number == format!("{digits}e{exponent:+03}"),
-        _ => number == shortest,
+        Some((digits, Ok(exponent))) => format!("{digits}e{exponent:+03}"),
+        _ => shortest,
     }
 }
 

@@ -2,11 +2,14 @@
 
 mod elements;
 mod literals;
+mod source;
 mod tags;
+mod tokens;
 mod value;
 
 use self::elements::ElementReader;
 use self::literals::LiteralReader;
+use self::source::SourceReader;
 use self::tags::TagReader;
 use crate::call::Call;
 use crate::formats::{Arguments, CallFormat};
@@ -19,6 +22,7 @@ use crate::tools::Tools;
 pub(crate) enum Reader {
     Tags(TagReader),
     Literals(LiteralReader),
+    Source(SourceReader),
     Elements(ElementReader),
 }
 
@@ -35,7 +39,8 @@ impl Reader {
         Some(match &format.arguments {
             Arguments::Json => return None,
             Arguments::Tags(tags) => Self::Tags(TagReader::new(tags)),
-            Arguments::Literals(literals) => Self::Literals(LiteralReader::new(literals)),
+            Arguments::Literals(quote) => Self::Literals(LiteralReader::new(quote)),
+            Arguments::Source => Self::Source(SourceReader::default()),
             Arguments::Elements(mark) => Self::Elements(ElementReader::new(mark)),
         })
     }
@@ -45,6 +50,7 @@ impl Reader {
         match self {
             Self::Tags(reader) => reader.step(text, target),
             Self::Literals(reader) => reader.step(text, target),
+            Self::Source(reader) => reader.step(text, target),
             Self::Elements(reader) => reader.step(text, target),
         }
     }
@@ -56,6 +62,7 @@ impl Reader {
                 value.as_ref().map_or("", |it| it.held())
             }
             Self::Literals(reader) => reader.python.held(),
+            Self::Source(reader) => &reader.held,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Such a value has no quotes, so `1.10` may be a string or a number. If the schema allows both, it
 //! is a string unless its text is just what a template would write for the other type.
 
+use super::tokens;
 use crate::call::Call;
 use crate::formats::{Marked, Notation};
 use crate::json;
@@ -127,8 +128,14 @@ impl Value {
                 call.write("\"", pieces)
             }
             State::Undecided(text) => {
-                let json = Python::rewrite_whole(text.trim_end_matches(WHITESPACE));
-                if json::is_valid(&json) { call.write(&json, pieces) } else { Err(self.mistyped()) }
+                let text = text.trim_end_matches(WHITESPACE);
+                let is_boolean = self.types.has(Types::BOOLEAN) && !self.types.has(Types::NUMBER);
+                let json = match text {
+                    "0" | "1" if is_boolean => Some((text == "1").to_string()),
+                    _ => Some(Python::rewrite_whole(text)).filter(|it| json::is_valid(it)),
+                };
+                let json = json.or_else(|| tokens::scalar(text)).ok_or_else(|| self.mistyped())?;
+                call.write(&json, pieces)
             }
         }
     }
@@ -168,7 +175,7 @@ impl Value {
         let is_as_templates_write = || match (kind, self.notation) {
             _ if trimmed != text => false,
             (Types::NUMBER, _) => {
-                python::prints(text)
+                python::printed(text) == text
                     && (self.types.has(Types::FRACTION) || !text.contains(['.', 'e']))
             }
             (_, Notation::Python) | (Types::NULL | Types::BOOLEAN, Notation::PythonWords) => true,

@@ -74,7 +74,15 @@ fn a_value_has_the_type_that_its_schema_gives_it() {
         (json!({"type": "string"}), "null", r#""null""#),
         (json!({"type": "number"}), " 1.10 ", "1.10"),
         (json!({"type": "integer"}), "null", "null"),
-        (json!({"type": "integer"}), "007", "?"),
+        (json!({"type": "integer"}), "007", "7"),
+        (json!({"type": "integer"}), "+1_000", "1000"),
+        (json!({"type": "integer"}), "1,000", "?"),
+        (json!({"type": "integer"}), "--1", "?"),
+        (json!({"type": "number"}), "-.5", "-0.5"),
+        (json!({"type": "number"}), "5.", "5.0"),
+        (json!({"type": "boolean"}), "FALSE", "false"),
+        (json!({"type": "boolean"}), "1", "true"),
+        (json!({"type": ["boolean", "integer"]}), "1", "1"),
         (json!({"type": "boolean"}), "True", "true"),
         (json!({"type": "array"}), "[a]", "?"),
         (json!({"type": "array"}), "[1]Tru", "?"),
@@ -376,7 +384,7 @@ fn what_is_not_quite_a_call_comes_as_it_was_written() {
         ("pythonic", "Try [w(x=1)]".into(), "Try [w(x=1)]"),
         ("pythonic", "[str(x) for x in y]".into(), "[str(x) for x in y]"),
         ("gemma4", "<|tool_call>call:w{x:1,000,y:2}<tool_call|>".into(), r#"[w {"x": 1,?"#),
-        ("pythonic", "[w(x=y)]".into(), r#"[w {"x": y?"#),
+        ("pythonic", "[w(x=y)]".into(), r#"[w {"x": ?"#),
         (
             "gemma4",
             "<|tool_call>call:w{x:<|\"|>a}<tool_call|>".into(),
@@ -459,15 +467,60 @@ fn a_literal_is_read_as_python_reads_it() {
         ("'a\nb'", "?"),
         (r"'\d+\.\\d\n'", r#""\\d+\\.\\d\n""#),
         ("((1, 'a)'), (), (2,), [3])", r#"[[1, "a)"], [], [2], [3]]"#),
-        ("(1)", "?"),
-        ("([1, 2])", "?"),
+        ("(1)", "1"),
+        ("([1, 2])", "[1, 2]"),
+        ("(('a' 'b'))", r#""ab""#),
         ("(1, 2]", "?"),
         ("[1, 2)", "?"),
         ("[.5, -.5, 1.5]", "[0.5, -0.5, 1.5]"),
+        ("[5., 1_0.e1, 05.50, 00, +1, - 1, --1, -(2)]", "[5.0, 10.0e1, 5.50, 0, 1, -1, 1, -2]"),
+        ("[0xfF, 0o17, 0b_11, 0x0]", "[255, 15, 3, 0]"),
+        (&format!("0x1{}", "0".repeat(32)), "340282366920938463463374607431768211456"),
+        ("010", "?"),
+        ("1__0", "?"),
+        ("1j", "?"),
+        ("1 + 2", "?"),
+        ("-True", "?"),
+        ("-'a'", "?"),
+        ("{1: 2, 1.50: {}, None: true}", r#"{"1": 2, "1.5": {}, "null": true}"#),
+        ("{'a', 'b',}", r#"["a", "b"]"#),
+        ("{1: 2, '1': 3}", "?"),
+        ("{1: 2, 3}", "?"),
+        ("{1, 2: 3}", "?"),
+        ("{1:}", "?"),
+        ("{(1,): 2}", "?"),
+        ("'a' \"b\" # and\n '''c''' \\\n 'd'", r#""abcd""#),
+        ("['a' 'b', 'c']", r#"["ab", "c"]"#),
+        (r"'\101\0\a\v\x41\U0001f980\N{bullet}\8'", r#""A\u0000\u0007\u000bA🦀•\\8""#),
+        ("'a\\\nb\tc'", r#""ab\tc""#),
+        (r"R'\n\'\\' u'a' f'{{b}}'", r#""\\n\\'\\\\a{b}""#),
+        ("f'{a}'", "?"),
+        ("b'a'", "?"),
+        (r"'\x4'", "?"),
+        ("'rm '-r' a'", "?"),
     ] {
         assert_eq!(value("pythonic", &json!({}), &format!("[w(x={literal})]")), json, "{literal}");
     }
-    assert_eq!(value("gemma4", &json!({}), "<|tool_call>call:w{x:[1,],}<tool_call|>"), "[1]");
+}
+
+#[test]
+fn gemmas_value_with_no_quotes_is_read_unless_its_end_or_its_type_is_in_doubt() {
+    for (kind, text, json) in [
+        ("any", "[1,],", "[1]"),
+        ("string", "São Paulo ", r#""São Paulo""#),
+        ("string", "007", r#""007""#),
+        ("array", "[it's, None]", r#"["it's",null]"#),
+        ("number", "5.", "5.0"),
+        ("boolean", "TRUE", "true"),
+        ("number", "five", "?"),
+        ("array", "[1,000]", "?"),
+        ("string", "a, b", "?"),
+        ("string", "a{b}", "?"),
+        ("string", "a<|\"|>b<|\"|>", "?"),
+    ] {
+        let call = format!("<|tool_call>call:w{{x:{text}}}<tool_call|>");
+        assert_eq!(value("gemma4", &json!({"type": kind}), &call), json, "{text}");
+    }
 }
 
 #[test]
@@ -697,7 +750,6 @@ fn kimi_k3s_names_are_unescaped_and_its_wrappers_are_no_content() {
     assert_eq!(read(calling("kimi_k3"), &text), r#"Hi[w {"a&\"": null}]"#);
 }
 
-/// In each text, `«a»` is the special token `<|a|>`.
 #[test]
 fn each_message_of_harmony_is_what_its_header_says() {
     let call = "«channel»commentary to=functions.w «constrain»json«message»";
@@ -727,21 +779,56 @@ fn each_message_of_harmony_is_what_its_header_says() {
         (false, format!("{call}{{\"x\": a}}"), End::Stop, r#"[w {"x": a}?"#),
         (true, format!("{call}{{\"y\": 1}}"), End::Stop, r#"[w {"y": 1!"#),
     ] {
-        let format = ReasoningFormat::named("openai_gptoss").unwrap();
-        let reasoning =
-            Some(Reasoning { format, begins_in: BeginsIn::Either, ends_at_token: false });
-        let tools = Some(tools("openai", json!({"required": ["x"]}), is_strict));
-        let (mut parser, pieces) =
-            (Parser::new(Setup { reasoning, tools, ..Setup::default() }), &mut Vec::new());
-        for (index, part) in str::split(&text, ['«', '»']).enumerate() {
-            match index % 2 {
-                0 => parser.push(part, pieces).unwrap(),
-                _ => parser.push_special(&format!("<|{part}|>"), pieces).unwrap(),
-            }
-        }
-        let result = parser.finish(end, pieces);
-        assert_eq!(show(pieces, &result), shown);
+        assert_eq!(read_harmony(is_strict, &text, end), shown);
     }
+}
+
+#[test]
+fn a_stray_header_of_harmony_is_read_by_its_channel_and_its_recipient() {
+    let (call, content, reasoning) = ("[w {}]", "{}", "({})");
+    for (header, shown) in [
+        ("«channel»comment to=functions.w «constrain»json", call),
+        ("«channel»commentary to=functions.w «constrain»JSON", call),
+        ("«channel»commentary to=functions.w\n«constrain»json", call),
+        ("«channel»commentary to=functions.w«channel»commentary json", call),
+        ("«channel»commentary functions.w", call),
+        ("«channel»commentary to= w", call),
+        ("«channel»final to=w", call),
+        (" functions.w«channel»analysis code", call),
+        ("«channel»final «constrain»JSON", content),
+        ("«channel»final to=assistant", content),
+        ("«channel»final to=python", content),
+        ("«channel»commentary?", content),
+        ("assistant«channel»final", content),
+        ("«channel»final«message»«end»\n«start»assistant\n«channel»final", content),
+        ("«channel»analysis to=assistant", reasoning),
+        ("«channel»Analysis", reasoning),
+        ("«channel»analysis too=functions.w", "<|channel|>analysis too=functions.w<|message|>{}"),
+        ("«channel»final So it is", "<|channel|>final So it is<|message|>{}"),
+    ] {
+        assert_eq!(
+            read_harmony(false, &format!("{header}«message»{{}}"), End::Stop),
+            shown,
+            "{header}"
+        );
+    }
+}
+
+/// In `text`, `«a»` is the special token `<|a|>`.
+fn read_harmony(is_strict: bool, text: &str, end: End) -> String {
+    let format = ReasoningFormat::named("openai_gptoss").unwrap();
+    let reasoning = Some(Reasoning { format, begins_in: BeginsIn::Either, ends_at_token: false });
+    let tools = Some(tools("openai", json!({"required": ["x"]}), is_strict));
+    let (mut parser, pieces) =
+        (Parser::new(Setup { reasoning, tools, ..Setup::default() }), &mut Vec::new());
+    for (index, part) in text.split(['«', '»']).enumerate() {
+        match index % 2 {
+            0 => parser.push(part, pieces).unwrap(),
+            _ => parser.push_special(&format!("<|{part}|>"), pieces).unwrap(),
+        }
+    }
+    let result = parser.finish(end, pieces);
+    show(pieces, &result)
 }
 
 mod known_issues {
@@ -755,12 +842,5 @@ mod known_issues {
         let setup =
             Setup { constraint: Some(Constraint::Schema(schema.into())), ..Setup::default() };
         parse(setup, &json!(vec![1; 500]).to_string(), End::Stop).1.unwrap();
-    }
-
-    #[test]
-    #[should_panic(expected = "it is broken")]
-    fn a_rare_literal_is_read_as_python_reads_it() {
-        let read = |it| value("pythonic", &json!({}), &format!("[w(x={it})]"));
-        assert!(["{1: 2}", "5.", r"'\101'", "'a' 'b'"].map(read) != ["?"; 4], "it is broken");
     }
 }
