@@ -79,6 +79,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The ID table's replicas](id-table-replicas.md)
 - [The ID table's disk](id-table-disk.md)
 - [How a replica rejoins](id-table-rejoining.md)
+- [Rolling a replica back after the table's rules have risen](rolling-back-the-tables-rules.md)
 - [The ID table's histories: which disks go on after `baton ids trust`](id-table-histories.md)
 - [What the ID table left open: unheard streams, lost swaps, and a new table's first minute](id-table-gaps.md)
 - [Needless waits and errors in takeovers: what was mended, and what no gateway can know](needless-errors-in-takeovers.md)

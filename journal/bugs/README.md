@@ -525,3 +525,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Connector: the queue of tokens for vLLM's metrics had no bound](vllm-metrics-queue-had-no-bound.md)
 - [Sidecar: its four aborts on its connector's messages cannot be reached by a request](sidecar-aborts-on-its-connectors-messages.md)
 - [Parser: gpt-oss's calls came as raw markup, and rare literals broke their calls](stray-headers-and-rare-literals.md)
+- [ID table: restored from backups, or with three logs cut short, it served cancelled IDs in silence](id-table-restored-from-backups-served-cancelled-ids.md)

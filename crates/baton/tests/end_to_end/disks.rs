@@ -1,5 +1,6 @@
 //! The ID table's disks come back empty or old, or never.
 
+use std::fs::{self, File};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -112,6 +113,38 @@ fn a_gateway_stops_when_a_minority_of_the_disks_is_trusted() {
     wait_until("the gateway to exit", || !gateway.is_running());
     chat.assert_cut_short(&stream.answer(), "unavailable");
     assert_normal(&stage.start("a"));
+}
+
+/// Only those three have the cancel. Their logs lose it, and look no different from the other two.
+#[test]
+fn three_logs_that_are_cut_short_are_noticed_and_take_a_new_tables_waits() {
+    let (mut stage, mut gateway) = five();
+    let (kept, cancelled) = (Chat::sampled(1, 5), Chat::sampled(1, 1));
+    let (order, answer) = (from_the_leader(&stage.table), gateway.api().ask(&kept));
+    let (cut, behind) = order.split_at(3);
+    stage.table.kill(behind);
+    let files = cut.iter().flat_map(|&it| fs::read_dir(stage.table.disk(it)).unwrap());
+    let logs = files.flatten().filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
+    let lengths = Vec::from_iter(logs.map(|it| (it.path(), it.metadata().unwrap().len())));
+    assert_eq!(gateway.api().cancel(&cancelled), 200);
+    stage.table.restart(cut, |_| {
+        for (path, length) in lengths {
+            File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+        }
+    });
+    behind.iter().for_each(|&it| stage.table.replicas[it] = stage.table.replica(it));
+    wait_until("the gateway to exit", || !gateway.is_running());
+    let troubles = || stage.table.replicas[0].metrics().unwrap().get("baton_troubles");
+    stage.table.replicas[0].wait_for_log("its table has gone back");
+    assert_eq!(troubles(), 1.0);
+
+    let gateway = stage.start("a");
+    assert_eq!(gateway.ready_api().ask(&cancelled).ending, "unavailable");
+    assert_eq!(gateway.api().cancel(&Chat::sampled(1, 1)), 503);
+    output(&mut stage.table.command("ids confirm --none-lost"));
+    assert_normal(&gateway);
+    assert_eq!(gateway.api().ask(&kept).text, answer.text);
+    wait_until("the trouble to end", || troubles() == 0.0);
 }
 
 #[test]

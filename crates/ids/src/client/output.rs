@@ -119,12 +119,12 @@ pub enum Error {
     #[strum(to_string = "The ID table is busy. Try again later.")]
     TableBusy,
     #[strum(
-        to_string = "The ID table is new, and refuses request IDs for its first minute. Send the request \
+        to_string = "The ID table is new or has gone back, and refuses request IDs for a minute. Send the request \
          without an ID, or have an operator run `baton ids confirm --none-lost`."
     )]
     TableRefusesIds,
     #[strum(
-        to_string = "The ID table is new, and confirms no cancel for one lease, though it passes them on. An \
+        to_string = "The ID table is new or has gone back, and confirms no cancel for one lease, though it passes them on. An \
          operator can end that with `baton ids confirm`."
     )]
     TableConfirmsNoCancel,
@@ -142,7 +142,10 @@ pub enum Error {
 pub enum LeaseLoss {
     #[error("the ID table has not answered for nine tenths of this gateway's lease")]
     RanOut,
-    #[error("the ID table has ended this gateway's lease: it was retired, or another has its seat")]
+    #[error(
+        "the ID table has ended this gateway's lease: it was retired, or another has its seat, or the \
+         table has gone back"
+    )]
     Ended,
     #[error(
         "--ids leads to another ID table than the one that gave this gateway its lease. If that one \

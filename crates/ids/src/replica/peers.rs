@@ -125,8 +125,8 @@ impl Peers {
         self.awaited().any(|peer| peer.ordinal == taker && peer.hello.copying == Some(copying))
     }
 
-    /// The latest rules that every replica knows. One of an earlier release says hello before it
-    /// rejoins, so it meets no entry that it cannot apply.
+    /// The latest rules that every replica knows. An empty one of an earlier release says hello before
+    /// it copies the table, so it meets no entry that it cannot apply.
     pub fn common_rules(&self) -> u32 {
         self.all().map(|it| it.hello.rules).fold(RULES, u32::min)
     }

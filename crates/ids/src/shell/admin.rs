@@ -8,6 +8,11 @@ use baton_runtime::admin::Admin;
 use serde_json::{Value, json};
 
 use super::ReplicaShell;
+use crate::Table;
+
+const GONE_BACK: &str = "its table has gone back, as from backups or logs that were cut short, so a retry \
+                         may get another text. It has taken a new table's waits: run `baton ids \
+                         confirm` once every gateway has been restarted";
 
 impl Admin for ReplicaShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
@@ -82,7 +87,9 @@ impl Admin for ReplicaShell {
 
 impl ReplicaShell {
     pub(super) fn review_troubles(&self) {
+        let has_gone_back = self.replica.table().is_some_and(Table::has_gone_back);
         let troubles = [
+            (&self.gone_back, has_gone_back.then(|| GONE_BACK.into())),
             (&self.other_table, self.replica.complaint_of_other_table()),
             (&self.small_disk, self.replica.complaint_of_small_disk()),
         ];

@@ -60,6 +60,7 @@ pub struct ReplicaShell {
     logged: Option<Standing>,
     other_table: Trouble,
     small_disk: Trouble,
+    gone_back: Trouble,
     review_at: Duration,
 }
 
@@ -85,6 +86,7 @@ pub fn start(
         logged: None,
         other_table: Trouble::default(),
         small_disk: Trouble::default(),
+        gone_back: Trouble::default(),
         review_at: Duration::ZERO,
     })?;
     let failure = threads.start(directory.into(), &driver)?;

@@ -11,7 +11,10 @@ use minicbor::{Decode, Encode};
 /// A release that changes the effect of any entry, or adds a command or a field, raises this and keeps
 /// the old rules for entries that name them. Its leader may name the new rules only while every
 /// replica knows them, and its gateways may send a new command only to such a leader.
-pub(crate) const RULES: u32 = 3;
+pub(crate) const RULES: u32 = 4;
+
+/// From these rules on, a table that has [gone back](super::setbacks) is restricted.
+const RULES_WITH_SETBACKS: u32 = 4;
 
 /// From these rules on, no tenant can take the last of the [room](super::room), and the disks limit the oldest log.
 const RULES_WITH_RESERVES: u32 = 2;
@@ -102,6 +105,10 @@ impl Settings {
             disk_room_bytes: disk_room_bytes.filter(|_| self.has_reserves()),
             ..self
         }
+    }
+
+    pub(super) fn has_setbacks(&self) -> bool {
+        self.rules >= RULES_WITH_SETBACKS
     }
 
     pub(super) fn has_scores(&self) -> bool {

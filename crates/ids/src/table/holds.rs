@@ -25,14 +25,16 @@ impl Table {
         let record = place.map(|it| self.records.at(it));
         let answer = record.and_then(|it| it.answer.as_ref());
         let is_retry = answer.is_some_and(|it| Some(it.body) == body);
+        // An answer that began in this table had an ID that no earlier one knew. A holder was told of any cancel.
+        let is_known = answer.is_some_and(|it| !self.doubts(it))
+            || record.is_some_and(|it| it.is_held_with_body_by(lease, slot));
         match (record, body) {
             // No gateway sends either of these.
             _ if slot.0 >= Slot::COUNT || held.is_some_and(|it| Some(it) != place) => Outcome::Full,
             (Some(record), _) if record.tenant != id.tenant => Outcome::Full,
             (Some(record), _) if record.is_cancelled => Outcome::Cancelled,
             _ if id.unlogged.is_some() => Outcome::Expired,
-            // An answer that began in this table had an ID that no earlier one knew.
-            _ if now < self.head.opens_ids_at && !is_new && answer.is_none() => Outcome::Restricted,
+            _ if now < self.head.opens_ids_at && !is_new && !is_known => Outcome::Restricted,
             (_, None) => {
                 if place.is_none() && !self.admits(open, RECORD_BYTES) {
                     return Outcome::Full;

@@ -14,7 +14,7 @@ const CANCELS_PER_RENEWAL_MAX: usize = 4096;
 const UNBILLED_PER_RENEWAL_MAX: usize = 1024;
 
 /// An ended lease is remembered for so long, so that a late copy of its `Acquire` does not begin it again.
-const ENDED_LEASE_MEMORY: Duration = Duration::from_secs(3600);
+pub(super) const ENDED_LEASE_MEMORY: Duration = Duration::from_secs(3600);
 
 impl Table {
     pub(super) fn live_leases(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
@@ -86,6 +86,9 @@ impl Table {
         match order {
             Order::Confirm { none_lost } => {
                 self.head.confirms_cancels_at = Some(Duration::ZERO);
+                if let Some(setback) = &mut self.head.setback {
+                    setback.is_confirmed = true;
+                }
                 if none_lost {
                     self.head.opens_ids_at = Duration::ZERO;
                 }

@@ -10,6 +10,7 @@
 //! | [`records`] | finding a [`record`], and forgetting it |
 //! | [`room`] | who may use how much memory |
 //! | [`tombstones`] | the answers that have gone in the last hour |
+//! | [`setbacks`] | noticing that the table has gone back |
 //! | [`views`] | the table as it was, while it is copied |
 //! | [`copy`] | snapshots |
 //!
@@ -28,6 +29,7 @@ mod record;
 mod records;
 mod room;
 mod sabotage;
+mod setbacks;
 mod tails;
 mod tombstones;
 mod views;
@@ -53,6 +55,7 @@ use self::lease::Lease;
 use self::records::Records;
 pub(crate) use self::sabotage::Planted;
 pub use self::sabotage::RuleMistake;
+use self::setbacks::Setback;
 use crate::MEMORY;
 
 #[derive(Clone, Debug)]
@@ -87,6 +90,8 @@ struct Head {
     /// The oldest answer that has lately needed room which the table lacks, and when it last did.
     #[n(5)]
     oldest_in_need: Option<(AnswerNumber, Duration)>,
+    #[n(6)]
+    setback: Option<Setback>,
 }
 
 /// What applying an entry has to tell someone.
@@ -109,6 +114,7 @@ impl Table {
             confirms_cancels_at: None,
             last_answer: AnswerNumber(0),
             oldest_in_need: None,
+            setback: None,
         };
         Self {
             id,
@@ -156,13 +162,15 @@ impl Table {
 
     fn apply_batch(&mut self, batch: Batch, notices: &mut Vec<Notice>) {
         let (id, table, count) = (batch.lease, self.id, batch.commands.len());
+        if self.is_behind(&batch) {
+            self.note_setback();
+            if self.live_lease(id).is_some() {
+                return self.end_lease(id, notices);
+            }
+        }
         let Some(lease) = self.live_lease(id) else {
             return notices.push(Notice::Gateway(id, Reply::LeaseEnded(table)));
         };
-        // The gateway has outcomes that this table never gave, so an operator has trusted an old disk.
-        if batch.acknowledged > lease.outcomes.next() {
-            return self.end_lease(id, notices);
-        }
         let Some(applied) = lease.outcomes.receive(&batch) else { return };
         let waited = batch.sent_at.map_or(Duration::ZERO, |it| self.head.now.saturating_sub(it));
         for mut command in batch.commands.into_iter().skip(applied) {

@@ -19,6 +19,7 @@ mod reach;
 mod room;
 mod runs;
 mod search;
+mod setbacks;
 mod shards;
 mod strangers;
 mod turns;

@@ -1,0 +1,13 @@
+# Rolling a replica back after the table's rules have risen
+
+Once every replica knows rules 4, each entry names them. The plan was that a replica of an earlier release "says hello before it rejoins, so it meets no entry that it cannot apply". That was true only while replicas had no disks. One that is rolled back to 0.2.0 first replays its own log, and aborts at the first entry that names rules 4. Its files are left whole.
+
+| Option | |
+|---|---|
+| An entry names only the rules that its commands need | Built first, for a change that needed them only in one rare order. It gains nothing once ordinary opens and appends need them |
+| A replica that drains asks for the earlier rules, and takes a snapshot | It cannot know that a rollback follows. Every restart would turn the new rules off, and take as long as a snapshot |
+| Name the new rules in a field that 0.2.0 skips | It would replay the log under the old ones, and serve another table than the others have |
+| Give the files names that 0.2.0 ignores, so that it starts empty by itself | A rollback of all replicas at once would look like a table that was never founded |
+| **The operator empties each replica's `--data-dir` as it is rolled back** | Chosen. It is one lost disk at a time, which the table survives. The empty replica says hello, the leader returns to rules 3, and the copy is from after that |
+
+A replica of this release no longer aborts at such an entry. It stays up with no vote, and says which release it needs.
