@@ -9,7 +9,8 @@
 //! The [`Store`] decides what goes in which file, and emits [`Write`]s. [`Stored`] reads the files
 //! back. Neither does I/O, so a real [`Directory`] and a test's [in-memory disk](crate::replica::MemoryDisk) hold the same bytes.
 //!
-//! One frame is one write and one sync. So a crash can tear only the last, which nobody was told of.
+//! One frame is one write and one sync, and it is padded to the end of its last sector. So a crash can
+//! tear only the last, which nobody was told of.
 //! Other damage makes the disk count as empty. Damage that cannot be seen makes it an old disk, and
 //! [a replica that starts](crate::replica) is ready for that.
 

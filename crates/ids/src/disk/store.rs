@@ -15,6 +15,8 @@ const SNAPSHOT_BACKLOG_BYTES_MAX: usize = 8 << 20;
 pub(crate) struct Store {
     /// The size of each file, with the writes in flight.
     sizes: BTreeMap<FileName, u64>,
+    /// A power cut may spoil the whole of each such piece of a file that is being written.
+    sector_bytes: u64,
     /// The file of the log that the next frame goes in.
     tail: FileName,
     /// What the next frame will name, and what the last synced one has.
@@ -47,9 +49,15 @@ struct Draft {
 }
 
 impl Store {
-    pub(super) fn new(sizes: BTreeMap<FileName, u64>, tail: FileName, base: Base) -> Self {
+    pub(super) fn new(
+        sizes: BTreeMap<FileName, u64>,
+        sector_bytes: u64,
+        tail: FileName,
+        base: Base,
+    ) -> Self {
         Self {
             sizes,
+            sector_bytes,
             tail,
             base,
             synced_base: base,
@@ -115,8 +123,11 @@ impl Store {
         let content = LogFrame { state, base: self.base, committed, after, entries };
         let (file, mut bytes) = (self.tail, Vec::new());
         let size = self.sizes.entry(file).or_default();
-        let checksum = frame::push(&mut bytes, (file, *size), |payload| {
-            minicbor::encode(&content, payload).expect("it is plain data")
+        let checksum = frame::push(&mut bytes, (file, *size), |bytes| {
+            minicbor::encode(&content, &mut *bytes).expect("it is plain data");
+            // A reader stops at the end of the content, so the padding needs no new format.
+            let end = (*size + bytes.len() as u64).next_multiple_of(self.sector_bytes);
+            bytes.resize((end - *size) as usize, 0);
         });
         let offset = mem::replace(size, *size + bytes.len() as u64);
         self.writing = Some(Writing { state, base: self.base, since: now });

@@ -34,6 +34,8 @@ enum Damage {
     In(FileName),
     #[error("a part of the log is missing, or fails its checksum")]
     Gap,
+    #[error("a sector of {0} cannot be read")]
+    Unreadable(FileName),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -43,13 +45,19 @@ enum Fault {
     Damage(#[from] Damage),
 }
 
-type Files<'a> = BTreeMap<FileName, &'a [u8]>;
+/// None for a file with a sector that cannot be read.
+type Files<'a> = BTreeMap<FileName, Option<&'a [u8]>>;
 
 impl Stored {
-    pub(crate) fn read(files: &Files<'_>, proof: Option<Proof>) -> Result<Self, Refusal> {
-        match Self::read_whole(files, proof) {
-            Ok(stored) => Ok(stored),
-            Err(Fault::Damage(damage)) => Ok(Self::empty(files, Some(damage))),
+    pub(crate) fn read(
+        files: &Files<'_>,
+        sector_bytes: u64,
+        proof: Option<Proof>,
+    ) -> Result<Self, Refusal> {
+        match Self::read_whole(files, sector_bytes, proof) {
+            Ok(Some(stored)) => Ok(stored),
+            Ok(None) => Ok(Self::empty(files, sector_bytes, None)),
+            Err(Fault::Damage(damage)) => Ok(Self::empty(files, sector_bytes, Some(damage))),
             Err(Fault::Refusal(refusal)) => Err(refusal),
         }
     }
@@ -60,13 +68,18 @@ impl Stored {
     }
 
     /// Whatever files there are will be removed.
-    fn empty(files: &Files<'_>, damage: Option<Damage>) -> Self {
+    fn empty(files: &Files<'_>, sector_bytes: u64, damage: Option<Damage>) -> Self {
         let number = files.keys().next_back().map_or(0, |it| it.number) + 1;
         let (tail, base) = (FileName { number, kind: Kind::Log }, Base { number, snapshot: None });
-        Self { store: Store::new(sizes(files), tail, base), contents: None, damage }
+        Self { store: Store::new(sizes(files), sector_bytes, tail, base), contents: None, damage }
     }
 
-    fn read_whole(files: &Files<'_>, proof: Option<Proof>) -> Result<Self, Fault> {
+    /// None if it has no table.
+    fn read_whole(
+        files: &Files<'_>,
+        sector_bytes: u64,
+        proof: Option<Proof>,
+    ) -> Result<Option<Self>, Fault> {
         let mut log = log_frames(files)?;
         let is_proof = |(_, frame): &(_, Frame<'_>)| Some(Proof(frame.checksum)) == proof;
         // The process died before it kept the last frame's proof. So it told nobody of that frame,
@@ -76,12 +89,12 @@ impl Stored {
             _ => None,
         };
         let Some(last) = log.last() else {
-            let snapshot = files.keys().find(|it| it.kind == Kind::Snapshot);
-            return Ok(Self::empty(files, snapshot.map(|_| Damage::Gap)));
+            let has_snapshot = files.keys().any(|it| it.kind == Kind::Snapshot);
+            return if has_snapshot { Err(Damage::Gap.into()) } else { Ok(None) };
         };
         let LogFrame { state, base, committed, .. } = decode(last)?;
         let Some((id, snapshot)) = state.table.zip(base.snapshot) else {
-            return Ok(Self::empty(files, None));
+            return Ok(None);
         };
         let mut table = Table::new(id);
         let file = FileName { number: base.number, kind: Kind::Snapshot };
@@ -101,21 +114,22 @@ impl Stored {
         let tail = *files.keys().rfind(|it| it.kind == Kind::Log).expect("it has a frame");
         let end = Some(last).filter(|it| it.0 == tail).map_or(0, |it| it.1.end());
         sizes.insert(tail, end);
-        let mut store = Store::new(sizes, tail, base);
+        let mut store = Store::new(sizes, sector_bytes, tail, base);
         store.has_unproven_frame = unproven.is_some();
         let is_proven = is_proof(last);
         let contents = Contents { state, is_proven, table, position, entries, committed };
-        Ok(Self { store, contents: Some(contents), damage: None })
+        Ok(Some(Self { store, contents: Some(contents), damage: None }))
     }
 }
 
 fn sizes(files: &Files<'_>) -> BTreeMap<FileName, u64> {
-    files.iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect()
+    files.iter().map(|(&file, bytes)| (file, bytes.unwrap_or_default().len() as u64)).collect()
 }
 
 fn log_frames<'a>(files: &Files<'a>) -> Result<Vec<(FileName, Frame<'a>)>, Fault> {
     let mut log = Vec::new();
     for (&file, bytes) in files.iter().filter(|(file, _)| file.kind == Kind::Log) {
+        let bytes = bytes.ok_or(Damage::Unreadable(file))?;
         let frames = frame::all(file, bytes)?;
         if frame::is_any_after(file, bytes, frames.last().map_or(0, Frame::end)) {
             return Err(Fault::Damage(Damage::In(file)));
@@ -130,7 +144,8 @@ fn snapshot_frames<'a>(
     file: FileName,
     expected: Snapshot,
 ) -> Result<Vec<Frame<'a>>, Fault> {
-    let frames = frame::all(file, files.get(&file).copied().unwrap_or_default())?;
+    let bytes = files.get(&file).ok_or(Damage::In(file))?.ok_or(Damage::Unreadable(file))?;
+    let frames = frame::all(file, bytes)?;
     let mut found = Snapshot::at(expected.position);
     frames.iter().for_each(|it| found.add(it.end(), it.checksum));
     if found == expected { Ok(frames) } else { Err(Fault::Damage(Damage::In(file))) }

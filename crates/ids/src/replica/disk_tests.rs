@@ -110,6 +110,41 @@ fn a_frame_that_another_machine_has_added_voids_the_proof() {
 }
 
 #[test]
+fn a_power_cut_that_spoils_the_sector_of_a_write_loses_no_earlier_frame() {
+    for time in 300..400 {
+        let mut disk = MemoryDisk::new(time);
+        (disk.sync_time, disk.sector_bytes) = (Duration::ZERO, 512);
+        let mut replica = disk.start(Settings::new(0, 1), 0).unwrap();
+        replica.found(TableId(1));
+        let mut acknowledged = None;
+        run(&mut replica, 500, |replica, now, write| {
+            if acknowledged.is_none() {
+                disk.submit(now, write);
+                match now < Duration::from_millis(time) {
+                    true => disk.poll(now, replica).unwrap(),
+                    false => acknowledged = last_entry(&disk),
+                }
+            }
+        });
+        disk.cut_power();
+        assert!(acknowledged.is_some() && last_entry(&disk) >= acknowledged, "at {time} ms");
+    }
+}
+
+#[test]
+fn a_sector_that_cannot_be_read_makes_a_disk_empty() {
+    let mut disk = used_disk();
+    for file in Vec::from_iter(disk.files.keys().copied()) {
+        disk.unreadable = Some(file);
+        let damage = disk.read().unwrap().damage().unwrap();
+        assert_eq!(
+            (last_entry(&disk), damage),
+            (None, format!("a sector of {file} cannot be read"))
+        );
+    }
+}
+
+#[test]
 fn a_later_format_is_refused() {
     let mut disk = used_disk();
     let (log, frames) = log_of(&disk);
@@ -146,6 +181,9 @@ fn real_files_outlast_their_process_and_their_proof_only_its_machines_memory() {
     files_in(root.path()).iter().for_each(|it| fs::remove_file(it).unwrap());
     let (second, is_proven) = run_in(root.path()).unwrap();
     assert!(second > first && !is_proven);
+    let files = files_in(&root.path().join("a/table"));
+    let log = files.iter().find(|it| it.to_string_lossy().contains("/log-")).unwrap();
+    assert_eq!(fs::metadata(log).unwrap().len() % 4096, 0);
 }
 
 #[test]

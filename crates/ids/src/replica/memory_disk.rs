@@ -21,6 +21,10 @@ pub struct MemoryDisk {
     /// No write ends before this.
     pub hangs_until: Duration,
     pub capacity_bytes: u64,
+    /// A power cut may spoil the whole sector in which a write begins.
+    pub sector_bytes: u64,
+    /// The file with a sector that cannot be read.
+    pub(super) unreadable: Option<FileName>,
     pub(super) files: BTreeMap<FileName, Vec<u8>>,
     pub(super) proof: Option<Proof>,
     /// Each with the time at which it ends.
@@ -45,6 +49,8 @@ impl MemoryDisk {
             sync_time: Duration::from_micros(500),
             hangs_until: Duration::ZERO,
             capacity_bytes: 1 << 40,
+            sector_bytes: 1,
+            unreadable: None,
             files: BTreeMap::new(),
             proof: None,
             in_flight: Vec::new(),
@@ -69,7 +75,10 @@ impl MemoryDisk {
     }
 
     pub(super) fn read(&self) -> Result<Stored, Refusal> {
-        Stored::read(&self.files.iter().map(|(&file, it)| (file, &it[..])).collect(), self.proof)
+        let files = self.files.iter();
+        let files =
+            files.map(|(&file, it)| (file, (self.unreadable != Some(file)).then_some(&it[..])));
+        Stored::read(&files.collect(), self.sector_bytes, self.proof)
     }
 
     pub fn submit(&mut self, now: Duration, write: Write) {
@@ -143,6 +152,13 @@ impl MemoryDisk {
 
     /// The machine has lost its memory, and with it the proof.
     pub fn cut_power(&mut self) {
+        for (_, write) in &self.in_flight {
+            if let &Write::Append { file, offset, .. } = write
+                && let Some(bytes) = self.files.get_mut(&file).filter(|_| file.kind == Kind::Log)
+            {
+                bytes[(offset - offset % self.sector_bytes) as usize..offset as usize].fill(0);
+            }
+        }
         self.kill();
         self.proof = None;
         #[cfg(any(test, feature = "sabotage"))]
