@@ -526,3 +526,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Sidecar: its four aborts on its connector's messages cannot be reached by a request](sidecar-aborts-on-its-connectors-messages.md)
 - [Parser: gpt-oss's calls came as raw markup, and rare literals broke their calls](stray-headers-and-rare-literals.md)
 - [ID table: restored from backups, or with three logs cut short, it served cancelled IDs in silence](id-table-restored-from-backups-served-cancelled-ids.md)
+- [ID table disk: a torn sector shortened the log, a bad one gave SIGBUS, and a shared volume was counted twice](id-table-disk-torn-and-unreadable-sectors.md)
+- [ID table: a replica panicked on a wrong Raft message, or an entry that it could not apply](id-table-replica-panics-on-raft-message-or-entry.md)

@@ -62,7 +62,7 @@ struct Waiting {
 }
 
 /// Raft takes zero to mean nobody.
-fn raft_id(ordinal: usize) -> u64 {
+pub(super) fn raft_id(ordinal: usize) -> u64 {
     ordinal as u64 + 1
 }
 
@@ -284,6 +284,11 @@ impl Consensus {
             // The library would count a stale grant towards the next term, and so depose a healthy leader.
             MessageType::MsgRequestPreVoteResponse => {
                 !message.reject && (message.term <= self.term() || self.last() < floor)
+            }
+            // Nobody can have answered a request that still waits for the disk, or have entries that were never sent.
+            MessageType::MsgRequestVoteResponse => self.ballot() != self.synced_ballot,
+            MessageType::MsgAppendResponse => {
+                message.term == self.term() && message.index > self.last().index
             }
             MessageType::MsgAppend => self.unwritten_bytes() > UNWRITTEN_BYTES_MAX,
             _ => false,

@@ -40,6 +40,8 @@ pub(super) struct Giving {
 #[derive(Default)]
 pub(super) struct Taking {
     pub copy: Option<TableCopy>,
+    /// Why it could not read an earlier one.
+    pub unreadable: Option<String>,
     /// Donors are asked in turn, until one answers.
     fetches_sent: usize,
     retry_in: Duration,

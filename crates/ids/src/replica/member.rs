@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::table::Leader;
+use minicbor::decode;
 
 use super::Settings;
 use super::consensus::Consensus;
@@ -32,13 +33,13 @@ const UNREADY_AFTER: Duration = Duration::from_secs(1);
 const LAGGING_SYNC_TIME_MIN: Duration = Duration::from_millis(250);
 const LAGGING_FACTOR: u32 = 3;
 
-const ADVICE: &str = "the log is of a much later release: upgrade one at a time";
-
 pub(super) struct Member {
     pub consensus: Consensus,
     pub table: Table,
     /// The last entry that the table has.
     applied: u64,
+    /// Why it cannot apply the next one. It then has no vote, and keeps its disk for a release that can.
+    pub unreadable: Option<String>,
     /// The entries that it has written and not yet applied, to save decoding them.
     proposed: VecDeque<(Position, Entry)>,
     /// By the ordinal of each taker.
@@ -70,6 +71,7 @@ impl Member {
             last_commit: (consensus.committed(), Duration::MAX),
             consensus,
             table,
+            unreadable: None,
             proposed: VecDeque::new(),
             giving: BTreeMap::new(),
             has_replayed: false,
@@ -122,7 +124,7 @@ impl Member {
     }
 
     pub fn has_work(&self) -> bool {
-        self.applied < self.consensus.committed()
+        self.applied < self.consensus.committed() && self.unreadable.is_none()
     }
 
     pub fn readiness(&self) -> Result<(), &'static str> {
@@ -192,17 +194,29 @@ impl Member {
     /// Applies some of the committed entries.
     pub fn apply(&mut self, service: &mut Service) {
         let mut bytes = 0;
-        while self.has_work() && bytes < APPLY_BYTES_MAX {
-            self.applied += 1;
-            let entry = self.consensus.log().get(self.applied).expect("it is kept until applied");
+        while self.has_work()
+            && bytes < APPLY_BYTES_MAX
+            && let Some(entry) = self.consensus.log().get(self.applied + 1)
+        {
             bytes += entry.data.len();
             let own = self.proposed.pop_front_if(|(place, _)| place.index <= entry.index);
             let own = own.filter(|(it, _)| (it.index, it.term) == (entry.index, entry.term));
-            // Raft's own entries are empty.
-            let data = Some(&entry.data).filter(|it| !it.is_empty());
-            let decode = || data.map(|it| minicbor::decode(it).expect(ADVICE));
-            if let Some(entry) = own.map(|(_, own)| own).or_else(decode) {
-                service.apply(&mut self.table, entry).expect(ADVICE);
+            let mut apply = |it| service.apply(&mut self.table, it).map_err(decode::Error::custom);
+            let outcome = match own {
+                Some((_, own)) => apply(own),
+                // Raft's own entries are empty.
+                None if entry.data.is_empty() => Ok(()),
+                None => minicbor::decode(&entry.data).and_then(apply),
+            };
+            match outcome {
+                Ok(()) => self.applied += 1,
+                Err(error) => {
+                    self.unreadable = Some(format!(
+                        "it cannot apply entry {} of its log ({error}): run the release that wrote \
+                         it. Or give this replica an empty --data-dir, if a majority passes /health",
+                        entry.index
+                    ));
+                }
             }
         }
     }
@@ -238,8 +252,4 @@ pub(super) fn piece_of(
 ) -> Option<Piece> {
     let (chunks, next) = table.chunks(taker, cursor, bytes as usize)?;
     Some(Piece { position, cursor, next, chunks })
-}
-
-pub(super) fn absorb(table: &mut Table, chunk: &[u8]) {
-    table.absorb(minicbor::decode(chunk).expect(ADVICE));
 }

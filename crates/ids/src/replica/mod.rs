@@ -32,6 +32,7 @@ mod snapshots;
 mod survey;
 mod timeouts;
 mod trust;
+mod vetting;
 
 use std::mem;
 use std::ops::Range;
@@ -187,6 +188,7 @@ impl Replica {
                     self.send(from, Body::Piece(piece));
                 }
             }
+            (Body::Raft(message), ..) if !vetting::is_well_formed(&message, from, me) => {}
             (Body::Raft(mut message), Some(member), Some(floor)) if is_fellow => {
                 if member.consensus.has_forgotten(&message) {
                     self.begin_life();
@@ -421,7 +423,12 @@ impl Replica {
             });
         }
         self.service.set_standing(now, self.standing());
-        self.member.iter_mut().for_each(|it| it.apply(&mut self.service));
+        if let Some(member) = &mut self.member {
+            member.apply(&mut self.service);
+            if member.unreadable.is_some() && self.stage != Stage::Asking {
+                self.begin_life();
+            }
+        }
     }
 
     /// Puts the waiting proposals in the log. False if there were none.

@@ -13,6 +13,7 @@
 use rand::Rng;
 
 use super::Replica;
+use super::member::Member;
 use super::messages::History;
 use super::peers::{Peer, Peers};
 use crate::disk::{Lives, Place, Position, Stage, State, Trust};
@@ -158,7 +159,8 @@ impl Replica {
             return;
         };
         let past = self.answers(history).past();
-        let consensus = &mut self.member.as_mut().expect("it has a history").consensus;
+        let member = self.member.as_mut().filter(|it| it.unreadable.is_none());
+        let Some(Member { consensus, .. }) = member else { return };
         let floor = match (self.stage.floor(), past) {
             (None, None) => return,
             (None, Some(past)) => {

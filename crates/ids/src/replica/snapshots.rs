@@ -161,7 +161,18 @@ impl Replica {
         let Some(copy) = self.taking.take(donor, &piece) else { return };
         for chunk in &piece.chunks {
             self.store.add_chunk(chunk);
-            copy.table.iter_mut().for_each(|table| member::absorb(table, chunk));
+            let Some(table) = &mut copy.table else { continue };
+            match minicbor::decode(chunk) {
+                Ok(chunk) => table.absorb(chunk),
+                Err(error) => {
+                    self.abandon_copy();
+                    self.taking.unreadable = Some(format!(
+                        "it cannot read a copy of the table ({error}): run the release that the \
+                         other replicas run"
+                    ));
+                    return;
+                }
+            }
         }
     }
 

@@ -113,6 +113,10 @@ impl Replica {
 
     /// Whether it is a voter of a working table, so that another replica may be restarted.
     pub fn readiness(&self) -> Result<(), String> {
+        let of_log = self.member.as_ref().and_then(|it| it.unreadable.as_ref());
+        if let Some(complaint) = of_log.or(self.taking.unreadable.as_ref()) {
+            return Err(complaint.clone());
+        }
         match (&self.member, self.stage) {
             _ if self.is_draining => Err("it is stopping".into()),
             (Some(member), Stage::CaughtUp) => member

@@ -29,7 +29,8 @@ const NEED_LIFETIME: Duration = Duration::from_secs(1);
 impl Table {
     pub(super) fn append_all(&mut self, lease: LeaseId, appends: &Appends) -> Outcome {
         let Self { head, leases, records, planted, .. } = self;
-        let (held, mut rejected) = (&leases[&lease].held, Vec::new());
+        let Some(held) = leases.get(&lease).map(|it| &it.held) else { return Outcome::Conflict };
+        let mut rejected = Vec::new();
         let mut appends = (0..).zip(appends.iter());
         let mut group = SmallVec::<[_; GROUP_APPENDS]>::new();
         loop {

@@ -6,7 +6,6 @@
 //!
 //! A cancel then lasts until its 200 has been written, however late that is, and for its minute.
 
-use std::mem;
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
@@ -31,7 +30,8 @@ impl Table {
         let has_room = self.mark_cancelled(lease, id, self.head.now + (MEMORY - late_by));
         let told = notices.len();
         for (key, holder) in self.holders(id) {
-            let (table, commands) = (self.id, self.leases[&holder].outcomes.next());
+            let commands = self.leases.get(&holder).map_or(0, |it| it.outcomes.next());
+            let table = self.id;
             notices.push(Notice::Gateway(holder, Reply::Revoked { table, key, commands }));
         }
         let maker = self.running_maker(id);
@@ -45,7 +45,8 @@ impl Table {
         };
         if let Some(number) = number {
             self.end_answer(lease, number);
-            self.lease(lease).unanswered.insert(number, id.key);
+            let Some(lease) = self.live_lease(lease) else { return Outcome::Waiting };
+            lease.unanswered.insert(number, id.key);
             self.update(id.key, |it| it.unanswered += 1);
         }
         outcome
@@ -80,15 +81,15 @@ impl Table {
 
     /// Notes that a cancel's 200 has been written, or never will be.
     pub(super) fn end_answer(&mut self, lease: LeaseId, number: u64) {
-        if let Some(key) = self.lease(lease).unanswered.remove(&number) {
+        if let Some(key) = self.live_lease(lease).and_then(|it| it.unanswered.remove(&number)) {
             self.update(key, |it| it.unanswered = it.unanswered.saturating_sub(1));
         }
     }
 
-    /// The lease is ending, and its gateway may only just have written its 200s.
-    pub(super) fn assume_answered(&mut self, lease: LeaseId) {
+    /// A lease is ending, and its gateway may only just have written the 200s for these IDs.
+    pub(super) fn assume_answered(&mut self, keys: impl Iterator<Item = RequestKey>) {
         let until = self.head.now + MEMORY;
-        for key in mem::take(&mut self.lease(lease).unanswered).into_values() {
+        for key in keys {
             self.update(key, |record| {
                 record.unanswered = record.unanswered.saturating_sub(1);
                 record.cancel(until);

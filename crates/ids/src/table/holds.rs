@@ -21,7 +21,8 @@ fn reservation(open: Open) -> u64 {
 impl Table {
     pub(super) fn open(&mut self, lease: LeaseId, open: Open, waited: Duration) -> Outcome {
         let (now, Open { slot, id, body, is_new, .. }) = (self.head.now, open);
-        let (place, held) = (self.records.find(id.key), self.lease(lease).held.get(slot));
+        let Some(holder) = self.live_lease(lease) else { return Outcome::Full };
+        let (held, place) = (holder.held.get(slot), self.records.find(id.key));
         let record = place.map(|it| self.records.at(it));
         let answer = record.and_then(|it| it.answer.as_ref());
         let is_retry = answer.is_some_and(|it| Some(it.body) == body);
@@ -121,7 +122,9 @@ impl Table {
                 self.records.insert(record)
             }
         };
-        self.lease(lease).held.insert(open.slot, place, false);
+        if let Some(lease) = self.live_lease(lease) {
+            lease.held.insert(open.slot, place, false);
+        }
         place
     }
 
@@ -132,7 +135,7 @@ impl Table {
 
     pub(super) fn close(&mut self, lease: LeaseId, slot: Slot, was_admitted: bool) {
         let now = self.head.now;
-        if let Some(place) = self.lease(lease).held.remove(slot) {
+        if let Some(place) = self.live_lease(lease).and_then(|it| it.held.remove(slot)) {
             self.records.update(now, place, |it| it.close(now, lease, slot, was_admitted));
         }
     }

@@ -25,10 +25,6 @@ impl Table {
         self.leases.get_mut(&id).filter(|it| !it.has_ended)
     }
 
-    pub(super) fn lease(&mut self, id: LeaseId) -> &mut Lease {
-        self.leases.get_mut(&id).expect("senders and holders have leases")
-    }
-
     pub(super) fn acquire(&mut self, id: LeaseId, lessee: Lessee) -> Reply {
         let (now, lasts) = (self.head.now, self.head.settings.lease);
         let lease = self.leases.entry(id).or_insert_with(|| Lease::new(lessee, now, now + lasts));
@@ -37,18 +33,18 @@ impl Table {
 
     pub(super) fn renew(&mut self, id: LeaseId) -> Outcome {
         let (now, lasts) = (self.head.now, self.head.settings.lease);
-        let lease = self.lease(id);
+        let Some(lease) = self.live_lease(id) else { return Outcome::Conflict };
         // Its gateway may not hear that leases have become shorter.
         (lease.renewed_at, lease.expires_at) = (now, lease.expires_at.max(now + lasts));
-        let (lease, seat) = (&self.leases[&id], self.leases[&id].lessee.seat);
-        let cancelled = lease.held.cancelled().take(CANCELS_PER_RENEWAL_MAX);
+        let seat = lease.lessee.seat;
+        let cancelled = Vec::from_iter(lease.held.cancelled().take(CANCELS_PER_RENEWAL_MAX));
         let others = self.live_leases().filter(|&(other, _)| other != id && seat.is_some());
         let predecessors = others.filter(|(_, it)| it.lessee.seat == seat).map(|(id, _)| id);
         let unbilled = self.unbilled.len().min(UNBILLED_PER_RENEWAL_MAX);
         Outcome::Renewed(Box::new(Renewal {
             lasts,
             predecessors: predecessors.collect(),
-            cancelled: cancelled.map(|it| self.records.at(it).key).collect(),
+            cancelled: cancelled.into_iter().map(|it| self.records.at(it).key).collect(),
             restrictions: self.restrictions(),
             time: now,
             unbilled: self.unbilled.drain(..unbilled).collect(),
@@ -67,18 +63,18 @@ impl Table {
 
     /// Closes all that the lease held, and keeps for another gateway what this one may not have billed.
     pub(super) fn end_lease(&mut self, id: LeaseId, notices: &mut Vec<Notice>) {
-        let forgotten_at = self.head.now + ENDED_LEASE_MEMORY;
+        let now = self.head.now;
         let Some(lease) = self.live_lease(id) else { return };
-        (lease.has_ended, lease.expires_at) = (true, forgotten_at);
-        let (outcomes, held) = (mem::take(&mut lease.outcomes), Vec::from_iter(lease.held.iter()));
+        (lease.has_ended, lease.expires_at) = (true, now + ENDED_LEASE_MEMORY);
+        let (outcomes, held) = (mem::take(&mut lease.outcomes), mem::take(&mut lease.held));
+        let unanswered = mem::take(&mut lease.unanswered);
         self.unbilled.extend(outcomes.into_unbilled());
-        for (slot, place) in held {
+        for (slot, place) in held.iter() {
             self.unbilled.extend(self.records.at_mut(place).unbilled_by(id, slot));
-            self.close(id, slot, true);
+            self.records.update(now, place, |it| it.close(now, id, slot, true));
         }
-        self.lease(id).held = Default::default();
         self.records.tails.forget(id);
-        self.assume_answered(id);
+        self.assume_answered(unanswered.into_values());
         notices.push(Notice::Gateway(id, Reply::LeaseEnded(self.id)));
     }
 

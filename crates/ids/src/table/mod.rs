@@ -183,7 +183,8 @@ impl Table {
             let Some(lease) = self.live_lease(id) else { return };
             lease.outcomes.push(outcome);
         }
-        let (first, outcomes) = self.lease(id).outcomes.of(batch.first, count);
+        let Some(lease) = self.live_lease(id) else { return };
+        let (first, outcomes) = lease.outcomes.of(batch.first, count);
         notices.push(Notice::Applied(id, first, outcomes));
     }
 

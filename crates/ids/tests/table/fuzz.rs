@@ -73,19 +73,27 @@ impl Draws {
 
     fn odd_proposal(&mut self, log: &Log) -> Proposal {
         let (gateway, number) = (self.below(5) as u64, self.number());
-        match self.below(5) {
+        match self.below(9) {
             0 | 1 => Proposal::Acquire { lease: lease(gateway), lessee: lessee(number) },
             2 => Proposal::Order(
                 number,
                 Order::Retire { lease: lease(gateway), renewed_at: self.time() },
             ),
-            _ => Proposal::Batch(Batch {
-                lease: lease(gateway),
-                acknowledged: self.number(),
-                first: number,
-                commands: vec![self.odd_command(log), self.odd_command(log)],
-                sent_at: Some(self.time()),
-            }),
+            3 => Proposal::Order(number, Order::Confirm { none_lost: true }),
+            _ => {
+                // It may end its own lease, or a holder's, between two commands.
+                let release = Command::Release(lease(self.below(5) as u64));
+                let commands = [self.odd_command(log), self.command(gateway, log), release];
+                let first = self.one_of(&[number, log.next_of(gateway)]);
+                let acknowledged = [self.number(), first];
+                Proposal::Batch(Batch {
+                    lease: lease(gateway),
+                    acknowledged: self.one_of(&acknowledged),
+                    first,
+                    commands: (0..self.below(6)).map(|_| self.one_of(&commands)).collect(),
+                    sent_at: Some(self.time()),
+                })
+            }
         }
     }
 }
@@ -126,9 +134,11 @@ fn apply_any(draws: &mut Draws, log: &mut Log, usual: Settings) {
         1 => log.settings.lease = draws.time(),
         2..4 => log.settings.keep_answers = draws.time(),
         4..8 => log.settings.room_bytes = draws.number(),
-        8..20 => log.settings = usual,
+        8..10 => log.settings.rules = draws.one_of(&[1, 2, 3]),
+        10..20 => log.settings = usual,
         20..24 => log.apply(Duration::ZERO, vec![draws.odd_proposal(log)]),
         24..28 => apply_damaged(draws, log, command),
+        40..46 => log.apply(Duration::ZERO, vec![draws.odd_proposal(log), draws.odd_proposal(log)]),
         28..40 => read_anywhere(draws, log),
         _ => _ = log.run(gateway, command),
     }

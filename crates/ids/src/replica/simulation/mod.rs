@@ -4,6 +4,7 @@
 
 mod disks;
 mod faults;
+mod fuzz;
 mod judge;
 mod lasting;
 mod mistakes;
@@ -105,6 +106,8 @@ struct World {
     /// What the gateway has been told since a test last looked.
     replies: Option<Vec<Reply>>,
     judge: Judge,
+    /// Raft promises nothing once a message has been forged.
+    is_judged: bool,
     counts: Counts,
     hasher: DefaultHasher,
 }
@@ -139,6 +142,7 @@ impl World {
             next_command: 0,
             replies: None,
             judge: Judge::default(),
+            is_judged: true,
             counts: Counts::default(),
             hasher: DefaultHasher::new(),
         };
@@ -319,7 +323,9 @@ impl World {
             calls.for_each(|call| replica.handle_call(GATEWAY.0, call));
         }
         let actions = replica.poll_actions(now);
-        self.judge.watch(self.now, replica);
+        if self.is_judged {
+            self.judge.watch(self.now, replica);
+        }
         *has_forgotten &= replica.store.synced().is_none_or(|it| it.stage != Stage::CaughtUp);
         let has_left = replica.has_left();
         for action in actions {
