@@ -11,3 +11,7 @@ Once every replica knows rules 4, each entry names them. The plan was that a rep
 | **The operator empties each replica's `--data-dir` as it is rolled back** | Chosen. It is one lost disk at a time, which the table survives. The empty replica says hello, the leader returns to rules 3, and the copy is from after that |
 
 A replica of this release no longer aborts at such an entry. It stays up with no vote, and says which release it needs.
+
+## The run
+
+Five replicas and two gateways of the real 0.2.0, whose table had been trusted once, served twelve clients. They were rolled one at a time to this release on their own disks, back to 0.2.0 on empty ones, and forward again. None of 2,088 requests failed, and each retry at the end got the same text. With its disk kept, the first replica that was rolled back aborted.
