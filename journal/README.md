@@ -95,6 +95,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A smaller registry](a-smaller-registry.md)
 - [One answer for each ID, by compare-and-swap](answer-takeover.md)
 - [A request follows its answer's log, or writes it](following-and-writing.md)
+- [One beginning for each ID and body](one-beginning-for-each-body.md)
 - [A request forgets its machines](a-request-forgets-its-machines.md)
 - [One door for retries, and a cause for busy](one-door-and-a-cause-for-busy.md)
 - [Where an answer stops, and how a response repeats it](where-an-answer-stops.md)

@@ -339,6 +339,26 @@ def test_a_request_goes_only_to_workers_with_one_version_of_its_adapter(
     assert Stream(requests[0]).read(rig.apis[0]).error == "model_not_found"
 
 
+def test_a_kept_answer_outlives_its_adapter(rig: Rig) -> None:
+    load("brief", rig.first, *rig.fleet.engines)
+    rig.wait_for_models("brief")
+    request = salted(chat(TEXT, model="brief", ignore_eos=True))
+
+    def post(api, request):
+        headers = {"Idempotency-Key": "outlives-its-adapter"}
+        return HTTP.post(f"{api}/v1/chat/completions", json=request, headers=headers)
+
+    wait_until(lambda: post(rig.apis[0], request).status_code == 200, "the answer")
+    answer = post(rig.apis[0], request).json()
+    for vllm in rig.fleet.engines:
+        HTTP.post(f"{vllm.url}/v1/unload_lora_adapter", json={"lora_name": "brief"})
+    rig.wait_for_models("brief", is_listed=False)
+    for api in rig.apis:
+        again = post(api, request).json()
+        assert (again.get("choices"), again.get("model")) == (answer["choices"], "brief")
+        assert post(api, request | {"max_tokens": 1}).status_code == 404
+
+
 def test_the_base_model_gets_no_adapter_from_another_request_in_its_batch(rig: Rig) -> None:
     load("first", rig.first, *rig.fleet.engines)
     rig.wait_for_models("first")

@@ -18,7 +18,7 @@ pub enum Action {
     /// The answer to a client's cancel.
     CancelDone(ClientId, Result<(), Error>),
     /// The positions, in a lookup, of the IDs that have been cancelled.
-    LookupDone(ClientId, Vec<usize>),
+    LookupDone(ClientId, Vec<usize>, Option<baton_ids::Begun>),
     /// A gateway has died while it sent this answer, so the usage log may lack some of its tokens.
     Bill(baton_usage::Unbilled),
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use baton_protocol::{Class, LocalTime};
+use baton_protocol::{Class, LocalTime, NameDigest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -42,10 +42,21 @@ pub struct Error {
 /// How whoever serves a client is to submit its request again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retry {
-    /// With its body rendered as at that time.
-    RenderedAt(LocalTime),
+    /// With its body parsed as it was when its answer began.
+    As(Began),
     /// Under an [unlogged](crate::Maker::unlogged) ID, and with this as its [`crate::Terms::cached_tokens_max`].
     Unlogged { cached_tokens_max: Option<u32> },
+}
+
+/// What a body must be parsed with, if it is to match its answer's beginning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Began {
+    /// What the clock showed, if the chat template read that.
+    pub rendered_at: Option<LocalTime>,
+    /// `None` if the table does not have it.
+    pub model: Option<NameDigest>,
+    /// Its text is read with a parser of reasoning, if its model has one.
+    pub may_reason: bool,
 }
 
 impl Code {
@@ -99,8 +110,11 @@ impl Error {
         .because("The ID table does not answer, so this answer cannot go on. Resume it later.");
     pub(crate) const LEASE_LOST: Self =
         Code::Unavailable.because("This gateway has lost its lease. Retry through another.");
-    pub(crate) const MODEL_GONE: Self = Code::Unavailable
+    pub const MODEL_GONE: Self = Code::Unavailable
         .because("The model has changed since this answer began. Ask again with a new ID.");
+    pub(crate) const PARSERS_GONE: Self = Code::Unavailable.because(
+        "The model's parsers have changed since this answer began. Ask again with a new ID.",
+    );
     pub const HARMFUL: Self = Code::Unavailable.because(
         "Several engines have died or hung on this request, so it is not tried again. Change it.",
     );
@@ -122,10 +136,6 @@ impl Error {
         Code::Unavailable.saying(format!("The engine cannot go on with this request: {why}"))
     }
 
-    pub(crate) fn rendered_otherwise(first_at: LocalTime) -> Self {
-        Self { retry: Some(Retry::RenderedAt(first_at)), ..Self::MODEL_GONE }
-    }
-
     /// Refuses a request for want of the ID table. One that brought no ID can be served without it.
     pub(crate) fn table_out_of_reach(has_new_id: bool, cached_tokens_max: Option<u32>) -> Self {
         let retry = has_new_id.then_some(Retry::Unlogged { cached_tokens_max });
@@ -140,7 +150,7 @@ impl Error {
     pub(crate) fn outcome(&self) -> &'static str {
         match self.retry {
             _ if self.retry_after_s.is_some() => "over_limit",
-            Some(Retry::RenderedAt(_)) => "rendered_again",
+            Some(Retry::As(_)) => "rendered_again",
             Some(Retry::Unlogged { .. }) => "sent_again_unlogged",
             None if *self == Self::BATCH_BUSY => "batch_busy",
             None => self.code.as_str(),

@@ -26,6 +26,7 @@ pub struct Cursor {
     tokens: u32,
     digest: u64,
     pub(crate) origin: Origin,
+    pub(crate) max_tokens: u32,
 }
 
 impl Cursor {
@@ -33,7 +34,7 @@ impl Cursor {
         let [key, body] = [key.0, body.0].map(|bytes| u128::from_le_bytes(bytes) as u64);
         let request = mix(mix(key) ^ body);
         let origin = Origin { answer: 0, cached_tokens: 0, class: Class::Interactive.as_str() };
-        Self { request, tokens: 0, digest: request, origin }
+        Self { request, tokens: 0, digest: request, origin, max_tokens: 0 }
     }
 
     /// How many tokens come before it.
@@ -44,6 +45,16 @@ impl Cursor {
     /// How its answer began, which is the same on every connection.
     pub fn origin(&self) -> Origin {
         self.origin
+    }
+
+    /// The class that its answer is served and billed in.
+    pub fn class(&self) -> Class {
+        if self.origin.class == Class::Batch.as_str() { Class::Batch } else { Class::Interactive }
+    }
+
+    /// The limit that its answer began with.
+    pub fn max_tokens(&self) -> u32 {
+        self.max_tokens
     }
 
     pub fn advance(&mut self, tokens: &[TokenId]) {

@@ -36,8 +36,8 @@ mod text_weights;
 
 pub use action::Action;
 use baton_cluster::links;
-pub use chat::{Chat, ClientId, ConnectionId, Ending, Stage, TenantTerms, Terms, Update};
-pub use error::{Code, Error, Retry};
+pub use chat::{Chat, Choices, ClientId, ConnectionId, Ending, Stage, TenantTerms, Terms, Update};
+pub use error::{Began, Code, Error, Retry};
 pub use event_id::{Cursor, EventId};
 pub use gateway::Gateway;
 pub use links::LinkId;

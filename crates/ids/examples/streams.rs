@@ -178,8 +178,17 @@ impl Gateway {
         let (run, name) = (run.expect("it has just been opened"), StreamId(request.0));
         let (class, origin, rendered_at, bill, scores) =
             (Class::Interactive, None, None, None, None);
-        let beginning =
-            Beginning { name, cached_tokens: 0, class, origin, rendered_at, bill, scores };
+        let beginning = Beginning {
+            name,
+            cached_tokens: 0,
+            class,
+            origin,
+            rendered_at,
+            bill,
+            scores,
+            form: None,
+            max_tokens: None,
+        };
         self.client.set_beginning(run, beginning);
         let address = "10.1.12.123:7300".into();
         self.client.set_hint(run, Hint { stream: name, decode: NodeId(name.0), address });

@@ -96,6 +96,8 @@ fn replace(slot: Slot, length: u32, request: u64) -> [Command; 4] {
         rendered_at,
         bill,
         scores: None,
+        form: None,
+        max_tokens: None,
     });
     let hint =
         Some(Hint { stream: name, decode: NodeId(name.0), address: "10.1.12.123:7300".into() });

@@ -23,7 +23,9 @@ pub mod testing;
 
 use std::time::Duration;
 
-pub use client::{Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Opening, RunId};
+pub use client::{
+    Action, Begun, CancelId, Client, Error, Event, LeaseLoss, LookupId, Opening, RunId,
+};
 pub use forecasts::Forecasts;
 pub use service::{Output, Service};
 pub use table::{Chunk, Cursor, Entry, RuleMistake, Settings, Table, UnknownRules};

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use baton_gateway::{Code, Error};
+use baton_protocol::{AdapterDigest, NameDigest};
 use baton_runtime::Mutex;
 use serde::Deserializer as _;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
@@ -22,6 +23,9 @@ const GUESSES_MAX: usize = 32;
 
 const NOT_READY: Error = Code::Unavailable
     .because("No worker or no renderer of this model has answered yet. Try again later.");
+
+/// No worker has it. An answer that has begun has its own adapter, which takes its place.
+const NO_ADAPTER: AdapterDigest = AdapterDigest(0);
 
 /// Clones share one list, which may be replaced at any time.
 #[derive(Clone, Default)]
@@ -92,6 +96,42 @@ impl Listing {
 
     pub(crate) fn choose(&self, body: &[u8]) -> Result<&CatalogEntry, Error> {
         self.resolve(&named_in(&mended(body)).map_err(|error| malformed("a request", error))?)
+    }
+
+    /// For a body whose answer began with that model, or else with the default one. Any other name in the body
+    /// is an adapter's, which need not be loaded any more.
+    pub(crate) fn choose_again(
+        &self,
+        body: &[u8],
+        model: Option<NameDigest>,
+    ) -> Result<CatalogEntry, Error> {
+        let name = named_in(&mended(body)).map_err(|error| malformed("a request", error))?;
+        let is_it = |entry: &&CatalogEntry| {
+            entry.parent.is_none()
+                && model.map_or(entry.is_default, |it| it == NameDigest::of(&entry.name))
+        };
+        let gone = if self.is_complete { Error::MODEL_GONE } else { NOT_READY };
+        let Some(base) = self.entries.iter().find(is_it) else {
+            return Err(self.resolve(&name).err().unwrap_or(gone));
+        };
+        if name.is_empty() {
+            return Ok(base.clone());
+        }
+        if let Some(loaded) = self.find(&name).ok().filter(|it| *it.base() == base.name) {
+            return Ok(loaded.clone());
+        }
+        let (name, plain) = (Arc::<str>::from(name), base.model()?);
+        if !plain.is_real() {
+            return Err(Error::NO_SUCH_MODEL);
+        }
+        let model = Some(Arc::new(plain.with_adapter(name.clone(), NO_ADAPTER)));
+        Ok(CatalogEntry { name, parent: Some(base.name.clone()), model, ..base.clone() })
+    }
+
+    /// Whether a body for that model may once have been for another: one that names none, or an adapter.
+    pub(crate) fn may_have_replaced_another(&self, model: &Model) -> bool {
+        let is_default = || self.find(&model.name).is_ok_and(|it| it.is_default);
+        self.has_several() && (model.adapter.is_some() || is_default())
     }
 
     pub(crate) fn has_several(&self) -> bool {

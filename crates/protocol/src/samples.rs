@@ -19,6 +19,39 @@ pub struct Origin {
     pub adapter: Option<AdapterDigest>,
 }
 
+/// What a gateway's settings add to a body, and a client sees in its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Form {
+    /// The model's name. An adapter's is in the body.
+    #[n(0)]
+    pub model: NameDigest,
+    #[n(1)]
+    pub parsers: Parsers,
+    /// The body has more than one choice.
+    #[n(2)]
+    pub has_siblings: bool,
+}
+
+/// The parsers that read an answer's text. The default reads all of it as content.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Parsers {
+    #[n(0)]
+    pub calls: Option<NameDigest>,
+    #[n(1)]
+    pub reasoning: Option<NameDigest>,
+}
+
+/// Of a name that the operator has chosen. The ID table stores it, so it is the same in every release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct NameDigest(#[cbor(with = "minicbor::bytes")] [u8; 4]);
+
+impl NameDigest {
+    pub fn of(name: &str) -> Self {
+        Self(digest("name", [name.as_bytes()]))
+    }
+}
+
 /// A prompt whose chat template has read the clock. Only the same time gives it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Rendering {

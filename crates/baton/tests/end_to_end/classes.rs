@@ -49,6 +49,22 @@ fn every_route_says_which_tier_its_key_and_its_body_have_got_it() {
 }
 
 #[test]
+fn a_retry_under_another_key_names_the_tier_that_its_answer_began_in() {
+    let keys = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&keys, "ada day\nada night class=batch\n").unwrap();
+    let fleet = start(&format!("--decode 1 --api-keys {}", keys.path().display()));
+    for (keys, tier) in [(["night", "day"], Value::from("flex")), (["day", "night"], Value::Null)] {
+        let chat = Chat::new(1, 2).with("stream", false);
+        for key in keys {
+            assert_eq!(
+                gateway(&fleet, 0).send(&chat.key(key)).reply().json()["service_tier"],
+                tier
+            );
+        }
+    }
+}
+
+#[test]
 fn a_paused_batch_stream_gets_pings_and_then_the_rest_of_its_answer() {
     let fleet = start("--decode 1 --pages 1000 --roles fixed");
     let api = gateway(&fleet, 0);

@@ -146,6 +146,20 @@ fn requests_that_name_no_model_outlast_a_worker_whose_name_was_mistyped_or_forgo
 }
 
 #[test]
+fn a_retry_that_names_no_model_gets_the_one_that_began_it_where_another_is_the_default() {
+    let [etcd] = Etcd::cluster();
+    let flags = |name: &str| format!("{} --served-model-name {name}", etcd.flags());
+    let _workers = [workers("a", &flags("a")), workers("b", &flags("b --model-seed 1"))];
+    let nodes = ["a", "b"].map(|it| Lone::start(&format!("gateway --name {it} {}", flags(it))));
+    nodes.iter().for_each(|node| ["a", "b"].into_iter().for_each(|it| wait_until_served(node, it)));
+    let [first, second] = nodes.each_ref().map(Lone::ready_api);
+    let chat = Chat::new(2, 5).without("model");
+    let [answer, retry] = [first, second].map(|it| it.ask(&chat));
+    assert_eq!((&retry.text, &*retry.model), (&answer.text, "a"));
+    assert_eq!(second.ask(&Chat::new(2, 5).without("model")).model, "b");
+}
+
+#[test]
 fn a_default_model_that_was_half_down_at_a_gateways_start_gives_no_request_to_another() {
     let [etcd] = Etcd::cluster();
     let _others = workers("other", &format!("{} --served-model-name other", etcd.flags()));

@@ -124,9 +124,9 @@ impl Gateway {
             Event::LookupDone { id, cancelled, begun } => {
                 let client = ClientId(id.0);
                 if self.held_back.contains_key(&client) {
-                    self.open_or_refuse(now, client, begun);
+                    self.open_or_refuse(now, client, begun.map(|it| it.body));
                 } else {
-                    self.actions.push(Action::LookupDone(client, cancelled));
+                    self.actions.push(Action::LookupDone(client, cancelled, begun));
                 }
             }
             Event::LeaseLost(why) => {

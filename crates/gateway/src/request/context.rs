@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, Call, PromptDigest, StreamId, TtftObjective, mix};
 
+use super::Siblings;
 use crate::admission::Admission;
 use crate::quotas::Quotas;
 use crate::router::Router;
@@ -24,6 +25,7 @@ pub(crate) struct Context<'a> {
     pub(crate) router: &'a mut Router,
     pub(crate) ids: &'a mut baton_ids::Client,
     pub(crate) quotas: &'a mut Quotas,
+    pub(crate) siblings: &'a mut Siblings,
     pub(crate) suspects: &'a mut Suspects,
     pub(crate) telemetry: &'a mut Telemetry,
     pub(crate) model_counters: &'a mut ModelCounters,

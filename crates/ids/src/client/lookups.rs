@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, RequestKey};
+use baton_protocol::{BodyDigest, NameDigest, RequestKey};
 
-use super::output::{Event, LookupId};
+use super::output::{Begun, Event, LookupId};
 use super::waits::REQUEST_WAIT_MAX;
 
 /// Lookups share a call to a replica until it has so many IDs.
@@ -78,7 +78,9 @@ impl Lookups {
         is_news: bool,
         cancelled: &[(u64, bool)],
         begun: Vec<(u64, BodyDigest)>,
+        models: Vec<(u64, NameDigest)>,
     ) {
+        let models = BTreeMap::from_iter(models);
         let begun = BTreeMap::from_iter(begun.into_iter().filter(|_| is_news));
         for answers in cancelled.chunk_by(|a, b| a.0 == b.0) {
             let number = answers[0].0;
@@ -87,7 +89,8 @@ impl Lookups {
             let found = asked.into_iter().zip(answers).filter(|(_, answer)| is_news && answer.1);
             lookup.cancelled.extend(found.map(|((_, position), _)| position));
             if lookup.asked.is_empty() {
-                self.finish(number, begun.get(&number).copied());
+                let model = models.get(&number).copied();
+                self.finish(number, begun.get(&number).map(|&body| Begun { body, model }));
             }
         }
     }
@@ -99,7 +102,7 @@ impl Lookups {
         }
     }
 
-    fn finish(&mut self, number: u64, begun: Option<BodyDigest>) {
+    fn finish(&mut self, number: u64, begun: Option<Begun>) {
         let Some(mut lookup) = self.open.remove(&number) else { return };
         self.deadlines.remove(&(lookup.deadline, number));
         lookup.cancelled.sort_unstable();

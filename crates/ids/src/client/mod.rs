@@ -49,7 +49,7 @@ use baton_protocol::table::{Beginning, Hint, Id, LeaseId, Lessee, Reply, Shard, 
 use baton_protocol::{BodyDigest, Finish, Logprob, RequestKey, TokenId};
 
 use self::lookups::Lookups;
-pub use self::output::{Action, CancelId, Error, Event, LeaseLoss, LookupId, RunId};
+pub use self::output::{Action, Begun, CancelId, Error, Event, LeaseLoss, LookupId, RunId};
 use self::shard::ShardClient;
 
 /// Every `now` must be from a clock that goes on while the process or its machine sleeps. After any
@@ -129,10 +129,16 @@ impl Client {
         match reply {
             Reply::Standing(standing) => shard.handle_standing(now, ordinal, standing),
             _ if shard.identity.is_stranger(ordinal) => {}
-            Reply::LookedUp { cancelled, as_of, begun } => {
+            Reply::LookedUp { cancelled, as_of, begun, models } => {
                 let is_news = shard.is_news(now, as_of);
                 shard.handle_looked_up(now, &cancelled, is_news);
-                self.lookups.handle_reply(index, is_news, &cancelled, begun);
+                self.lookups.handle_reply(
+                    index,
+                    is_news,
+                    &cancelled,
+                    begun,
+                    models.unwrap_or_default(),
+                );
             }
             reply => shard.handle_reply(now, reply),
         }

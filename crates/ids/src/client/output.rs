@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::table::{Call, Shard, Slot, Summary, Unbilled};
-use baton_protocol::{BodyDigest, Logprob, RequestKey, TokenId};
+use baton_protocol::{BodyDigest, Logprob, NameDigest, RequestKey, TokenId};
 
 /// The gateway's own number for a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,8 +90,8 @@ pub enum Event {
         id: LookupId,
         /// Positions among the lookup's keys.
         cancelled: Vec<usize>,
-        /// The body that the ID has begun to answer. Only a lookup of one key is told this.
-        begun: Option<BodyDigest>,
+        /// Only a lookup of one key is told this.
+        begun: Option<Begun>,
     },
     /// The gateway must end all its streams now, and exit.
     LeaseLost(LeaseLoss),
@@ -162,4 +162,12 @@ pub enum LeaseLoss {
          --ids and --shards"
     )]
     OtherShard { expected: Shard, found: Shard },
+}
+
+/// What a lookup says of an ID whose answer has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Begun {
+    pub body: BodyDigest,
+    /// `None` if the table does not have it.
+    pub model: Option<NameDigest>,
 }

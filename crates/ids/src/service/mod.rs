@@ -173,9 +173,14 @@ impl Service {
                 let lone = keys
                     .chunk_by(|a, b| a.0 == b.0)
                     .filter(|it| it.len() == 1 && it[0].0 < OF_A_SLOW_OPEN);
-                let begun = lone.filter_map(|it| Some((it[0].0, table?.begun(it[0].1)?))).collect();
+                let found =
+                    Vec::from_iter(lone.filter_map(|it| Some((it[0].0, table?.begun(it[0].1)?))));
+                let begun = found.iter().map(|&(number, (body, _))| (number, body)).collect();
+                let models =
+                    found.iter().filter_map(|&(number, (_, model))| Some((number, model?)));
+                let models = Some(models.collect());
                 let as_of = table.map(Table::time);
-                self.reply(caller, Reply::LookedUp { cancelled, as_of, begun });
+                self.reply(caller, Reply::LookedUp { cancelled, as_of, begun, models });
             }
             Call::Read(id, reads) => {
                 let Some(table) = table.filter(|it| it.id() == id) else { return };

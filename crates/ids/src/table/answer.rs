@@ -40,13 +40,17 @@ pub(super) struct Answer {
     pub(super) writer: Option<Run>,
     #[n(8)]
     pub(super) grew_at: Duration,
+    /// The most tokens that a client has been written. They are billed if its gateway dies.
     #[n(9)]
     pub(super) delivered: u32,
-    /// More than one hold has had it, so no one gateway knows that nothing of it was delivered.
+    /// More than one hold has had it, or a limit has counted it. So no one gateway knows that nothing of it was delivered.
     #[n(10)]
     pub(super) is_shared: bool,
     #[n(11)]
     score_bytes: Option<NonZeroU32>,
+    /// The most tokens that its tenant's limit has counted, some of which no client may have had.
+    #[n(12)]
+    counted: Option<NonZeroU32>,
 }
 
 /// One attempt, by one hold, to extend a log.
@@ -76,6 +80,7 @@ impl Answer {
             delivered: 0,
             is_shared: false,
             score_bytes: None,
+            counted: None,
         }
     }
 
@@ -90,6 +95,11 @@ impl Answer {
 
     pub(super) fn has_begun(&self) -> bool {
         !self.log.is_empty() || self.finish.is_some()
+    }
+
+    /// Whether it has begun as one of several choices.
+    pub(super) fn has_siblings(&self) -> bool {
+        self.beginning.as_ref().and_then(|it| it.form).is_some_and(|it| it.has_siblings)
     }
 
     pub(super) fn bytes_per_token(&self) -> usize {
@@ -174,6 +184,11 @@ impl Answer {
         self.delivered = self.delivered.max(tokens.min(self.length()));
     }
 
+    pub(super) fn note_counted(&mut self, tokens: u32) {
+        self.counted = self.counted.max(NonZeroU32::new(tokens.min(self.length())));
+        self.is_shared |= self.counted.is_some();
+    }
+
     /// Gives back the room that the log has not used.
     pub(super) fn end_reservation(&mut self) {
         // A copy is made since an allocator may leave a block that has shrunk as large as it was.
@@ -202,7 +217,8 @@ impl Answer {
             hint: self.hint.as_deref().cloned(),
             has_writer: self.writer.is_some(),
             idle_for: now - self.grew_at,
-            delivered: self.delivered,
+            delivered: self.delivered.max(self.counted.map_or(0, NonZeroU32::get)),
+            sibling: None,
         }
     }
 

@@ -3,6 +3,8 @@
 //! A gateway sends each token without waiting for the one before. So the right position is not enough:
 //! if its last append lost, the log may have that length by another's tokens. An append must also be the
 //! first of its run, which begins from the committed log, or its run must have made the last append.
+//!
+//! Whoever commits a body's first token names its beginning, and every other choice must begin under that name.
 
 use std::time::Duration;
 
@@ -73,7 +75,11 @@ impl Table {
     pub(super) fn note_delivered(&mut self, key: RequestKey, name: StreamId, tokens: u32) {
         let answer = self.records.find(key).and_then(|it| self.records.at_mut(it).answer.as_mut());
         let is_named = |it: &&mut Answer| it.beginning.as_ref().is_some_and(|it| it.name == name);
-        answer.filter(is_named).into_iter().for_each(|it| it.note_delivered(tokens));
+        match answer.filter(is_named) {
+            Some(answer) if self.head.settings.has_beginnings() => answer.note_counted(tokens),
+            Some(answer) => answer.note_delivered(tokens),
+            None => {}
+        }
     }
 }
 
@@ -112,6 +118,16 @@ fn append_at(
     if let Some(beginning) = append.extras.as_mut().and_then(|it| it.beginning.as_mut()) {
         // A replica that knows only the first rules does not read that field.
         beginning.scores.take_if(|_| !head.settings.has_scores());
+        if !head.settings.has_beginnings() {
+            (beginning.form, beginning.max_tokens) = (None, None);
+        } else if beginning.form.is_some_and(|it| it.has_siblings)
+            && records.sibling_of(records.at(place)).is_some_and(|it| it.name != beginning.name)
+        {
+            return Err(Rejection::Lost);
+        }
+    }
+    if append.is_first && records.at(place).is_held_with_body_by(run.lease, run.slot) {
+        records.succeed(head.now, place);
     }
     let answer = won(records.at_mut(place), planted, run, &append).ok_or(Rejection::Lost)?;
     let (now, needed, mut room) = (head.now, answer.bytes_after(&append), answer.room);

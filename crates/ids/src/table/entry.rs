@@ -25,6 +25,10 @@ const RULES_WITH_SCORES: u32 = 2;
 /// From these on, an answer that is taken up again has its reservation again.
 const RULES_WITH_RENEWED_RESERVATIONS: u32 = 3;
 
+/// From these on, a body's choices have one beginning, a kept answer stays until another body's has begun,
+/// and what a limit has counted is not billed.
+const RULES_WITH_BEGINNINGS: u32 = 4;
+
 /// The earliest that a disk can hold.
 pub(crate) const FIRST_RULES: u32 = 1;
 
@@ -117,6 +121,10 @@ impl Settings {
 
     pub(super) fn renews_reservations(&self) -> bool {
         self.rules >= RULES_WITH_RENEWED_RESERVATIONS
+    }
+
+    pub(super) fn has_beginnings(&self) -> bool {
+        self.rules >= RULES_WITH_BEGINNINGS
     }
 
     pub(super) fn has_reserves(&self) -> bool {

@@ -24,7 +24,7 @@ impl Table {
         let Some(holder) = self.live_lease(lease) else { return Outcome::Full };
         let (held, place) = (holder.held.get(slot), self.records.find(id.key));
         let record = place.map(|it| self.records.at(it));
-        let answer = record.and_then(|it| it.answer.as_ref());
+        let answer = record.and_then(Record::latest);
         let is_retry = answer.is_some_and(|it| Some(it.body) == body);
         // An answer that began in this table had an ID that no earlier one knew. A holder was told of any cancel.
         let is_known = answer.is_some_and(|it| !self.doubts(it))
@@ -52,11 +52,12 @@ impl Table {
     fn join(&mut self, lease: LeaseId, open: Open) -> Outcome {
         let place = self.hold(lease, open, |record| {
             let is_another = !record.is_held_with_body_by(lease, open.slot);
-            record.answer.iter_mut().for_each(|it| it.is_shared |= is_another);
+            record.latest_mut().into_iter().for_each(|it| it.is_shared |= is_another);
             record.hold(lease, open.slot, true);
         });
         let (now, settings, records) = (self.head.now, self.head.settings, &mut self.records);
-        let unfinished = records.at(place).begun().filter(|it| it.finish.is_none());
+        let unfinished =
+            records.at(place).latest().filter(|it| it.has_begun() && it.finish.is_none());
         let lacking = unfinished.map_or(0, |it| reservation(open).saturating_sub(it.room));
         if lacking > 0 && settings.renews_reservations() {
             records.make_room(now, lacking, settings);
@@ -87,15 +88,18 @@ impl Table {
         if !self.admits(open, RECORD_BYTES + room) {
             return Outcome::Full;
         }
-        if let Some(place) = self.records.find(id.key) {
-            self.records.bury(now, place);
-        }
         self.head.last_answer.0 += 1;
         let answer = Answer::new(now, self.head.last_answer, body, room);
         let place = self.hold(lease, open, |record| {
-            record.answer = Some(answer);
+            match record.begun() {
+                Some(_) => record.successor = Some(Box::new(answer)),
+                None => record.answer = Some(answer),
+            }
             record.hold(lease, slot, true);
         });
+        if !self.head.settings.has_beginnings() {
+            self.records.succeed(now, place);
+        }
         self.opened(place)
     }
 
@@ -129,14 +133,28 @@ impl Table {
     }
 
     fn opened(&self, place: Place) -> Outcome {
-        let summary = self.records.at(place).answer.as_ref().map(|it| it.summary(self.head.now));
-        Outcome::Opened(Box::new(summary.unwrap_or_default()))
+        Outcome::Opened(Box::new(self.summary_of(self.records.at(place)).unwrap_or_default()))
     }
 
     pub(super) fn close(&mut self, lease: LeaseId, slot: Slot, was_admitted: bool) {
         let now = self.head.now;
         if let Some(place) = self.live_lease(lease).and_then(|it| it.held.remove(slot)) {
-            self.records.update(now, place, |it| it.close(now, lease, slot, was_admitted));
+            self.records.close(now, place, (lease, slot), was_admitted);
+        }
+    }
+
+    /// The rules have gone back for a replica of 0.2.0, whose copy of the table has neither successors nor forms.
+    pub(super) fn forget_beginnings(&mut self) {
+        let held = self.leases.values().flat_map(|it| it.held.iter()).map(|(_, place)| place);
+        let held = held.filter(|&it| self.records.at(it).successor.is_some());
+        for place in Vec::from_iter(held.chain(self.records.choices())) {
+            self.records.update(self.head.now, place, |record| {
+                record.successor = None;
+                if let Some(beginning) = record.answer.as_mut().and_then(|it| it.beginning.as_mut())
+                {
+                    beginning.form = None;
+                }
+            });
         }
     }
 

@@ -71,7 +71,7 @@ impl Table {
         self.unbilled.extend(outcomes.into_unbilled());
         for (slot, place) in held.iter() {
             self.unbilled.extend(self.records.at_mut(place).unbilled_by(id, slot));
-            self.records.update(now, place, |it| it.close(now, id, slot, true));
+            self.records.close(now, place, (id, slot), true);
         }
         self.records.tails.forget(id);
         self.assume_answered(unanswered.into_values());

@@ -42,7 +42,7 @@ use baton_protocol::table::{
     AnswerNumber, Batch, Command, LeaseId, LeaseStatus, Outcome, Piece, Proposal, Read, Reply,
     Restrictions, Status, Summary, TableId, TableTime, Unbilled,
 };
-use baton_protocol::{BodyDigest, RequestKey, TokenId, packed};
+use baton_protocol::{BodyDigest, NameDigest, RequestKey, TokenId, packed};
 use minicbor::{Decode, Encode};
 
 pub(crate) use self::ages::age;
@@ -52,6 +52,7 @@ pub use self::copy::{Chunk, Cursor};
 pub use self::entry::{Entry, Settings, UnknownRules};
 pub(crate) use self::entry::{FIRST_RULES, RULES};
 use self::lease::Lease;
+use self::record::Record;
 use self::records::Records;
 pub(crate) use self::sabotage::Planted;
 pub use self::sabotage::RuleMistake;
@@ -141,7 +142,10 @@ impl Table {
         let Entry { elapsed, settings, proposals } = entry.checked()?;
         let now = self.head.now + elapsed;
         let earlier = mem::replace(&mut self.head.now, now);
-        self.head.settings = settings;
+        let before = mem::replace(&mut self.head.settings, settings);
+        if before.has_beginnings() && !settings.has_beginnings() {
+            self.forget_beginnings();
+        }
         self.head.confirms_cancels_at.get_or_insert(settings.lease);
         self.records.expire(earlier, now, settings);
         self.expire_leases(notices);
@@ -251,7 +255,13 @@ impl Table {
 
     /// None unless the ID has a body, and is not cancelled.
     pub fn summary(&self, key: RequestKey) -> Option<Summary> {
-        self.answer(key).map(|it| self.records.tails.of(it).summary(it, self.head.now))
+        self.summary_of(self.record(key)?)
+    }
+
+    fn summary_of(&self, record: &Record) -> Option<Summary> {
+        let (answer, sibling) = (record.latest()?, self.records.sibling_of(record));
+        let summary = self.records.tails.of(answer).summary(answer, self.head.now);
+        Some(Summary { sibling: sibling.cloned().map(Box::new), ..summary })
     }
 
     /// The ID's committed tokens.
@@ -267,21 +277,27 @@ impl Table {
 
     /// Gives at least one token if there is one, and otherwise no more than `bytes_max`.
     pub(crate) fn read(&self, Read { key, answer, from }: Read, bytes_max: usize) -> Option<Piece> {
-        let answer = self.answer(key).filter(|it| it.number == answer)?;
+        let record = self.record(key)?;
+        let answer = record.latest().filter(|it| it.number == answer)?;
         let ((mut tokens, logprobs), tail) =
             (answer.read(from, bytes_max), self.records.tails.of(answer));
         tokens.extend(tail.tokens_from(from as usize + tokens.len() / TOKEN_BYTES));
         tokens.truncate((bytes_max / TOKEN_BYTES).max(1) * TOKEN_BYTES);
-        Some(Piece { key, summary: tail.summary(answer, self.head.now), from, tokens, logprobs })
+        Some(Piece { key, summary: self.summary_of(record)?, from, tokens, logprobs })
     }
 
-    /// The body of the ID's answer, if that has begun.
-    pub(crate) fn begun(&self, key: RequestKey) -> Option<BodyDigest> {
-        self.answer(key).filter(|it| it.has_begun()).map(|it| it.body)
+    /// The body and the model of the ID's answer, if that has begun.
+    pub(crate) fn begun(&self, key: RequestKey) -> Option<(BodyDigest, Option<NameDigest>)> {
+        let answer = self.record(key)?.begun()?;
+        Some((answer.body, answer.beginning.as_ref().and_then(|it| Some(it.form?.model))))
+    }
+
+    fn record(&self, key: RequestKey) -> Option<&Record> {
+        self.records.get(key).filter(|it| !it.is_cancelled)
     }
 
     fn answer(&self, key: RequestKey) -> Option<&Answer> {
-        self.records.get(key).filter(|it| !it.is_cancelled)?.answer.as_ref()
+        self.record(key)?.latest()
     }
 
     /// The outcomes of a batch's commands that have been applied already, and the number of the first.

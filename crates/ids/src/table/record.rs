@@ -32,6 +32,10 @@ pub(super) struct Record {
     /// It is unlogged, and its maker has said that its stream has ended.
     #[n(7)]
     pub(super) is_ended_by_maker: bool,
+    /// The answer of another body, which its holders have opened and which may yet be refused. It has no
+    /// token, and `answer` is kept until it has.
+    #[n(8)]
+    pub(super) successor: Option<Box<Answer>>,
     /// So many of the table's views had begun when it last changed.
     #[cbor(skip)]
     pub(super) views_begun: u32,
@@ -62,6 +66,7 @@ impl Record {
             is_cancelled: false,
             unanswered: 0,
             is_ended_by_maker: false,
+            successor: None,
             views_begun: 0,
         }
     }
@@ -72,7 +77,23 @@ impl Record {
 
     pub(super) fn without_log(&self) -> Self {
         let answer = self.answer.as_ref().map(Answer::without_log);
-        Self { answer, holders: self.holders.clone(), ..*self }
+        Self { answer, holders: self.holders.clone(), successor: self.successor.clone(), ..*self }
+    }
+
+    /// The answer that a holder with a body has opened.
+    pub(super) fn latest(&self) -> Option<&Answer> {
+        self.successor.as_deref().or(self.answer.as_ref())
+    }
+
+    pub(super) fn latest_mut(&mut self) -> Option<&mut Answer> {
+        self.successor.as_deref_mut().or(self.answer.as_mut())
+    }
+
+    /// Puts its successor in its answer's place.
+    pub(super) fn succeed(&mut self) {
+        if let Some(successor) = self.successor.take() {
+            self.answer = Some(*successor);
+        }
     }
 
     /// Its answer, if that has begun and has not been cancelled.
@@ -95,7 +116,7 @@ impl Record {
 
     /// Whether its body would be forgotten if its holders had refused their requests.
     pub(super) fn is_only_held(&self, now: Duration) -> bool {
-        self.begun().is_none() && now >= self.known_until
+        (self.successor.is_some() || self.begun().is_none()) && now >= self.known_until
     }
 
     /// Adds a holder, or gives one its body.
@@ -111,6 +132,12 @@ impl Record {
         let had_body = self.is_held_with_body_by(lease, slot);
         self.holders.retain(|it| (it.lease, it.slot) != (lease, slot));
         self.holders.shrink_to_fit();
+        if self.successor.is_some() {
+            if !self.is_in_use() {
+                self.successor = None;
+            }
+            return;
+        }
         // A retry may be refused before its gateway has heard that the answer had begun.
         let may_be_delivered = self.begun().is_some_and(|it| it.is_shared || it.delivered > 0);
         if self.is_cancelled || (had_body && (was_admitted || may_be_delivered)) {
@@ -128,13 +155,14 @@ impl Record {
     }
 
     pub(super) fn cancel(&mut self, until: Duration) {
+        self.succeed();
         (self.is_cancelled, self.known_until) = (true, self.known_until.max(until));
         self.answer.iter_mut().for_each(Answer::drop_log);
     }
 
     /// What that hold may have delivered, and not have billed.
     pub(super) fn unbilled_by(&self, lease: LeaseId, slot: Slot) -> Option<Unbilled> {
-        self.answer.as_ref().filter(|_| self.is_held_with_body_by(lease, slot))?.unbilled()
+        self.latest().filter(|_| self.is_held_with_body_by(lease, slot))?.unbilled()
     }
 }
 

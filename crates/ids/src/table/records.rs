@@ -12,13 +12,14 @@ use std::num::NonZeroU32;
 use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
-use baton_protocol::RequestKey;
-use baton_protocol::table::Id;
+use baton_protocol::table::{Beginning, Id, LeaseId, Slot};
+use baton_protocol::{BodyDigest, RequestKey};
 use baton_runtime::prefetch;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Settings;
+use super::answer::Answer;
 use super::record::Record;
 use super::room::{Charge, RECORD_BYTES, Room};
 use super::tails::Tails;
@@ -75,11 +76,14 @@ struct Footprint {
     charge: Charge,
     /// Its kind and the end of its minute, unless something holds it.
     idle: Option<(Kind, Duration)>,
+    /// Its body, if it has begun as one of several choices.
+    choice_of: Option<BodyDigest>,
 }
 
 impl Footprint {
     fn of(record: &Record) -> Self {
-        let bytes = RECORD_BYTES + record.answer.as_ref().map_or(0, |it| it.charge());
+        let answers = record.answer.iter().chain(record.successor.as_deref());
+        let bytes = RECORD_BYTES + answers.map(Answer::charge).sum::<u64>();
         let kind = match record.begun() {
             None => Kind::NoAnswer,
             Some(answer) if answer.finish.is_some() => Kind::Finished,
@@ -89,7 +93,8 @@ impl Footprint {
         let has_ended = record.answer.as_ref().is_some_and(|it| it.finish.is_some());
         let charge =
             Charge { bytes, cancels: record.is_cancelled.into(), endings: has_ended.into() };
-        Self { charge, idle: is_idle.then_some((kind, record.known_until)) }
+        let choice_of = record.begun().filter(|it| it.has_siblings()).map(|it| it.body);
+        Self { charge, idle: is_idle.then_some((kind, record.known_until)), choice_of }
     }
 }
 
@@ -120,6 +125,8 @@ pub(super) struct Records {
     idle: [BTreeSet<(Duration, RequestKey)>; Kind::ALL.len()],
     /// Few enough to stay in a cache. While the table is behind, each waiting open is looked up again and again.
     pub(super) cancelled: BTreeSet<RequestKey>,
+    /// The choices that have begun, by their families and their bodies.
+    choices: BTreeSet<(u64, [u8; 16], RequestKey)>,
     pub(super) tails: Tails,
     pub(super) tombstones: Tombstones,
     pub(super) room: Room,
@@ -215,6 +222,21 @@ impl Records {
         })
     }
 
+    /// The beginning of a choice of the record's body, unless its own answer has begun.
+    pub(super) fn sibling_of(&self, record: &Record) -> Option<&Beginning> {
+        let BodyDigest(body) = record.latest().filter(|it| !it.has_begun())?.body;
+        let (family, keys) = (record.key.family(), record.key.family_range());
+        let choices =
+            self.choices.range((family, body, *keys.start())..=(family, body, *keys.end()));
+        let mut siblings = choices.filter_map(|&(.., key)| self.get(key));
+        siblings.find(|it| it.tenant == record.tenant)?.answer.as_ref()?.beginning.as_deref()
+    }
+
+    /// The records that have begun as one of several choices.
+    pub(super) fn choices(&self) -> impl Iterator<Item = Place> {
+        self.choices.iter().filter_map(|&(.., key)| self.find(key))
+    }
+
     /// The records of all the choices of that ID.
     pub(super) fn family(&self, id: Id) -> impl Iterator<Item = Place> {
         self.range(id.key.family_range()).filter(move |&it| self.at(it).tenant == id.tenant)
@@ -252,6 +274,20 @@ impl Records {
         }
     }
 
+    /// Ends a hold of the record.
+    pub(super) fn close(
+        &mut self,
+        now: Duration,
+        place: Place,
+        (lease, slot): (LeaseId, Slot),
+        was_admitted: bool,
+    ) {
+        if was_admitted && self.at(place).is_held_with_body_by(lease, slot) {
+            self.succeed(now, place);
+        }
+        self.update(now, place, |it| it.close(now, lease, slot, was_admitted));
+    }
+
     fn reindex(&mut self, place: Place, before: Footprint, after: Footprint) {
         let &Record { key, tenant, .. } = self.at(place);
         self.room.replace(tenant.into(), before.charge, after.charge);
@@ -259,6 +295,13 @@ impl Records {
             (0, 1) => _ = self.cancelled.insert(key),
             (1, 0) => _ = self.cancelled.remove(&key),
             _ => {}
+        }
+        if before.choice_of != after.choice_of {
+            let entry = |BodyDigest(body)| (key.family(), body, key);
+            if let Some(body) = before.choice_of {
+                self.choices.remove(&entry(body));
+            }
+            self.choices.extend(after.choice_of.map(entry));
         }
         if let Some((kind, until)) = before.idle {
             self.idle[kind as usize].remove(&(until, key));
@@ -277,6 +320,14 @@ impl Records {
         if let Some(answer) = record.begun() {
             let (name, payer) = ((record.key, answer.body), record.tenant.into());
             self.tombstones.add(now, name, payer, &mut self.room);
+        }
+    }
+
+    /// The record's successor, if it has one, can no longer be refused. So the answer that it kept goes.
+    pub(super) fn succeed(&mut self, now: Duration, place: Place) {
+        if self.at(place).successor.is_some() {
+            self.bury(now, place);
+            self.update(now, place, Record::succeed);
         }
     }
 

@@ -70,7 +70,10 @@ impl Tail {
         let (summary, Self { length, delivered, grew_at, .. }) = (answer.summary(now), *self);
         match self.count {
             0 => summary,
-            _ => Summary { length, delivered, idle_for: now - grew_at, ..summary },
+            _ => {
+                let delivered = delivered.max(summary.delivered);
+                Summary { length, delivered, idle_for: now - grew_at, ..summary }
+            }
         }
     }
 }

@@ -77,6 +77,8 @@ fn close(slot: u32) -> Command {
 fn beginning() -> Beginning {
     Beginning {
         scores: None,
+        form: None,
+        max_tokens: None,
         name: StreamId(4),
         cached_tokens: 5,
         class: Class::Batch,

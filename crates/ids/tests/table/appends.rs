@@ -118,6 +118,7 @@ fn a_summary_says_how_the_answer_began_and_who_writes_it() {
     log.check([(1, 1, first(a, 0, &[1]).into(), WON), (1, 2, appends(&[moved]), WON)]);
     log.check([(3, 1, close(a, true), Done)]);
     let summary = Summary {
+        sibling: None,
         answer: AnswerNumber(1),
         length: 3,
         finish: None,

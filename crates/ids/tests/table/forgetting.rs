@@ -46,6 +46,7 @@ fn another_body_takes_the_id_after_its_minute_and_the_first_is_then_expired() {
     let (mut log, a) = with_an_answer();
     log.check([
         (61, 2, open(a, OTHER_BODY), opened(0)),
+        (0, 2, first(a, 0, &[8]).into(), WON),
         (0, 3, open(a, BODY), Expired),
         (0, 2, close(a, false), Done),
         (0, 3, open(a, BODY), Expired),

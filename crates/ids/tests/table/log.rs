@@ -220,6 +220,8 @@ pub fn lost() -> Outcome {
 pub fn beginning(name: u64) -> Beginning {
     Beginning {
         scores: None,
+        form: None,
+        max_tokens: None,
         name: StreamId(name),
         cached_tokens: 0,
         class: Class::Interactive,

@@ -3,6 +3,7 @@
 mod ages;
 mod answers;
 mod appends;
+mod beginnings;
 mod bills;
 mod bodies;
 mod client;

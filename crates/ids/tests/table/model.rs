@@ -54,6 +54,8 @@ struct Model {
 #[derive(Default)]
 struct Record {
     answer: Option<Answer>,
+    /// An earlier body's, which comes back if this one's is refused.
+    kept: Option<Answer>,
     /// Whether each has the body.
     holders: BTreeMap<u64, bool>,
     is_cancelled: bool,
@@ -110,22 +112,23 @@ impl Model {
         match step {
             Step::Open(id, body) => return self.record(id).open(now, gateway, id, body),
             Step::Append(id, write) => {
-                return self.record(id).append(gateway, write).map_or(lost(), |()| WON);
+                return self.record(id).append(now, gateway, write).map_or(lost(), |()| WON);
             }
             Step::Close(id, was_admitted) => self.record(id).close(now, gateway, was_admitted),
             Step::Cancel(id) => {
                 let has_maker = id.unlogged.is_some_and(|it| now < self.leases[&it.get()]);
                 let record = self.record(id);
                 (record.is_cancelled, record.until) = (true, now + MINUTE);
-                (record.answer, record.expired) = (None, Vec::new());
+                (record.answer, record.kept, record.expired) = (None, None, Vec::new());
                 record.is_ended_by_maker |= id.unlogged == Some(lease(gateway));
                 if (has_maker && !record.is_ended_by_maker) || !record.holders.is_empty() {
                     return Outcome::Waiting;
                 }
             }
             Step::Delivered(id, tokens) => {
+                let Record { answer, kept, .. } = self.record(id);
                 let answer =
-                    self.record(id).answer.as_mut().filter(|it| it.tokens.first() == Some(&1));
+                    kept.as_mut().or(answer.as_mut()).filter(|it| it.tokens.first() == Some(&1));
                 answer.into_iter().for_each(|it| it.is_delivered |= tokens > 0);
             }
             Step::Renew => _ = self.leases.insert(gateway, now + LEASE.as_secs()),
@@ -148,6 +151,11 @@ impl Record {
     fn drop_answer(&mut self, now: u64) {
         let answer = self.answer.take().filter(Answer::has_begun);
         self.expired.extend(answer.map(|it| (it.body, now + HOUR)));
+    }
+
+    fn drop_kept(&mut self, now: u64, gateway: u64) {
+        let kept = self.kept.take_if(|_| self.holders.get(&gateway) == Some(&true));
+        self.expired.extend(kept.map(|it| (it.body, now + HOUR)));
     }
 
     fn expire(&mut self, now: u64) {
@@ -174,7 +182,7 @@ impl Record {
             let is_known = self.has_begun() || now < self.until;
             return if is_known { Outcome::Conflict } else { Outcome::Waiting };
         } else if is_other {
-            self.drop_answer(now);
+            self.kept = self.answer.take().filter(Answer::has_begun);
         }
         self.holders.insert(gateway, true);
         let answer = self.answer.get_or_insert(Answer { body, ..Answer::default() });
@@ -182,7 +190,10 @@ impl Record {
         opened(answer.tokens.len() as u32)
     }
 
-    fn append(&mut self, gateway: u64, write: Write) -> Option<()> {
+    fn append(&mut self, now: u64, gateway: u64, write: Write) -> Option<()> {
+        if write.is_first {
+            self.drop_kept(now, gateway);
+        }
         let answer = self.answer.as_mut().filter(|answer| {
             self.holders.get(&gateway) == Some(&true)
                 && !answer.has_ended
@@ -197,6 +208,9 @@ impl Record {
     }
 
     fn close(&mut self, now: u64, gateway: u64, was_admitted: bool) {
+        if was_admitted {
+            self.drop_kept(now, gateway);
+        }
         let Some(had_body) = self.holders.remove(&gateway) else { return };
         let answer = self.answer.as_mut().filter(|_| had_body);
         let is_kept = answer.is_some_and(|answer| {
@@ -206,7 +220,7 @@ impl Record {
         if self.is_cancelled || is_kept {
             self.until = now + MINUTE;
         } else if had_body && !self.is_in_use() && now >= self.until {
-            self.answer = None;
+            self.answer = self.kept.take();
         }
     }
 }

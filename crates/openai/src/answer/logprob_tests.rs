@@ -128,3 +128,10 @@ fn a_whole_answers_logprobs_are_written_a_few_at_a_time() {
         &case(CHAT, &"a".repeat(20_000), &[1]).whole()["choices"][0]["logprobs"]["content"];
     assert_eq!(entries[19_999]["logprob"], -19_999.0);
 }
+
+#[test]
+fn an_answer_whose_logprobs_are_too_few_ends_with_an_error() {
+    let mut case = case(CHAT, "So it is", &[1]);
+    case.logprobs_missing = 1;
+    assert_eq!(case.events(None, 1).pop().unwrap()["error"]["code"], "integrity");
+}

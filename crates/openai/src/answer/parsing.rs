@@ -28,6 +28,9 @@ pub(crate) const LOGPROB_BYTES_PER_WRITE_MAX: usize = 64 << 10;
 /// After an ending of more than this, an answer takes one more write. So it is charged until that has left.
 const UNCHARGED_BYTES_MAX: usize = 4 << 10;
 
+const LOGPROBS_MISSING: Error = Code::Integrity
+    .because("Some of this answer's log-probabilities are missing. Ask again with a new ID.");
+
 /// What the choices of a parsed answer share.
 pub(crate) struct Shared {
     pub(crate) choices: Choices,
@@ -119,7 +122,9 @@ impl Parsing {
     }
 
     pub(super) fn add_logprobs(&mut self, logprobs: &[Logprob]) {
-        self.shared.lock().choices.logprobs[self.choice].extend(logprobs);
+        if let Some(table) = self.shared.lock().choices.logprobs.get_mut(self.choice) {
+            table.extend(logprobs);
+        }
     }
 
     pub(super) fn has_logprobs(&self) -> bool {
@@ -234,6 +239,9 @@ impl Parsing {
                 self.spans.iter_mut().for_each(|it| it.settle(&self.parser));
             }
         });
+        if choices.logprobs.get(self.choice).is_some_and(|it| !it.is_whole()) {
+            return Err(LOGPROBS_MISSING);
+        }
         if let (Ok(()), Some(end)) = (&parsed, end) {
             parsed = self.parser.finish(end, &mut pieces);
         }

@@ -42,6 +42,8 @@ pub(super) struct Case {
     pub(super) top_logprobs: Option<u8>,
     /// Each of its prompt's scores is then -9, for the token 3.
     pub(super) extras: Extras,
+    /// So many of its last log-probabilities never come.
+    pub(super) logprobs_missing: usize,
 }
 
 impl Case {
@@ -147,7 +149,9 @@ impl Case {
         };
         let scores = vec![Logprob { token: TokenId(3), value: -9.0 }; self.extras.score_count()];
         let rows = scores.into_iter().chain(self.log.iter().enumerate().flat_map(row));
-        unread.logprobs = self.top_logprobs.and_then(|_| Logprobs::boxed(rows.collect()));
+        let mut rows = Vec::from_iter(rows);
+        rows.truncate(rows.len() - self.logprobs_missing);
+        unread.logprobs = self.top_logprobs.and_then(|_| Logprobs::boxed(rows));
         let (mut batches, mut bytes) = (rest.chunks(batch), Vec::new());
         while !renderer.has_ended {
             if renderer.take(&mut unread) {

@@ -109,6 +109,12 @@ impl LogprobTable {
         self.measure(first);
     }
 
+    /// Whether it has the entries of its prompt, and of every token that has been parsed.
+    pub(crate) fn is_whole(&self) -> bool {
+        let of_tokens = self.tokens.len() * usize::from(self.wanted.per_token);
+        self.entries.len() >= self.extras.score_count() + of_tokens
+    }
+
     /// The tokens that have been parsed since the last call. The first call has the prompt's too, if they are listed.
     pub(crate) fn take(&mut self) -> Range<usize> {
         let end = self.end();

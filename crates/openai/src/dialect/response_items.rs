@@ -253,8 +253,12 @@ pub(super) fn begin_response(model: &Model, envelope: &Envelope, tools: &str) ->
     let (prefix, name) = (RequestName::RESPONSE_PREFIX, envelope.name.escape_ascii());
     let (created, repeated, model) = (envelope.created, &model.repeated, &model.name_as_json);
     let tier = tier::openai_field(envelope.tier);
+    let limit = match repeated.is_empty() {
+        true => String::new(),
+        false => format!(r#""max_output_tokens":{},"#, envelope.max_tokens),
+    };
     format!(
-        r#"{{"id":"{prefix}{name}","object":"response","created_at":{created},"model":{model}{tier},"error":null,"store":false,{repeated}{tools},"output":["#
+        r#"{{"id":"{prefix}{name}","object":"response","created_at":{created},"model":{model}{tier},"error":null,"store":false,{limit}{repeated}{tools},"output":["#
     )
 }
 

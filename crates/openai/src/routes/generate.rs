@@ -3,7 +3,7 @@
 use std::iter::{once, repeat_n};
 use std::sync::Arc;
 
-use baton_gateway::{Chat, Error, Prompt, Retry, Terms};
+use baton_gateway::{self as gateway, Chat, Error, Prompt, Retry, Terms};
 use baton_protocol::table::Id;
 use baton_protocol::{BLOCK_TOKENS, BlockHash, RequestKey, RequestName, Tenant};
 use baton_runtime::Mutex;
@@ -30,6 +30,9 @@ use crate::vllm::Plan;
 /// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
 
+/// A body is parsed again to match its answer's beginning, or a duplicate that has yet to find that.
+const REPARSES_MAX: usize = 4;
+
 impl Api {
     /// A request that brought no ID gets another `id` if it must be served without the table.
     pub(super) async fn generate(
@@ -42,21 +45,27 @@ impl Api {
         let mut head =
             head.inspect_err(|error| self.gateway.count_failures(None, [(&**id, None, error)]))?;
         let name = self.keys.name_of(head.tenant);
-        let mut is_unlogged = false;
+        let (mut is_unlogged, mut reparses) = (false, 0);
         loop {
             let opened = match self.open(id, name.clone(), &mut head, body, connection).await {
                 Ok(opened) => opened,
                 Err(error) => {
+                    head.kept_body = None;
                     let error = self.unless_cancelled(error, id, &head, body).await;
                     self.gateway.count_failures(head.model, [(&**id, name, &error)]);
                     return Err(error);
                 }
             };
+            if head.kept_body.is_some() && opened.0.matches_its_beginning().await {
+                head.kept_body = None;
+            }
             match Self::begin(opened, head.sender(), connection).await {
-                Err(Error { retry: Some(Retry::RenderedAt(time)), .. })
-                    if Some(time) != head.render_at && head.kept_body.is_some() =>
+                Err(Error { retry: Some(Retry::As(began)), .. })
+                    if Some(began) != head.began
+                        && head.kept_body.is_some()
+                        && reparses < REPARSES_MAX =>
                 {
-                    head.render_at = Some(time)
+                    (head.began, reparses) = (Some(began), reparses + 1);
                 }
                 Err(Error { retry: Some(Retry::Unlogged { cached_tokens_max }), .. })
                     if head.kept_prompt.is_some() =>
@@ -64,7 +73,10 @@ impl Api {
                     *id = self.maker.unlogged(head.tenant);
                     (is_unlogged, head.terms.cached_tokens_max) = (true, cached_tokens_max);
                 }
-                Err(error) => return Err(self.unless_cancelled(error, id, &head, body).await),
+                Err(error) => {
+                    head.kept_body = None;
+                    return Err(self.unless_cancelled(error, id, &head, body).await);
+                }
                 Ok(mut response) => {
                     if is_unlogged {
                         let no = HeaderValue::from_static("false");
@@ -163,11 +175,16 @@ impl Api {
         let (held, serving) = (held.transpose()?, connection.serve(tenant)?);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let class = head.terms.class.max(ask.tier.unwrap_or_default());
-        let tier = (ask.tier.is_some() || class.is_batch()).then_some(class);
+        let choices = match (ask.later.len(), choices_per_prompt) {
+            (0, 1) => gateway::Choices::One,
+            (0, _) => gateway::Choices::OfOnePrompt,
+            _ => gateway::Choices::OfList,
+        };
+        let (tier, parsers) = (ask.tier, ask.parsers);
         let mut chat = Chat {
             model: model.name.clone(),
             tenant,
-            terms: Terms { class, is_whole: !ask.stream, ..head.terms },
+            terms: Terms { class, choices, parsers, is_whole: !ask.stream, ..head.terms },
             key,
             has_new_id: head.has_new_id,
             unlogged,

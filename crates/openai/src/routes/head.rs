@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_gateway::shell::traces::Parent;
-use baton_gateway::{Error, Stage, Terms};
-use baton_protocol::{LocalTime, Tenant};
+use baton_gateway::{Began, Error, Stage, Terms};
+use baton_protocol::Tenant;
 use baton_runtime::{Mutex, awake_now};
 use bytes::Bytes;
 use http::Version;
@@ -50,10 +50,10 @@ pub(super) struct Generate {
     pub(super) deposit: Option<Arc<Mutex<Lease>>>,
     /// Keeps its connection from counting as idle while its body is read and parsed.
     pub(super) serving: Option<Serving>,
-    /// A body whose template has read the clock, and which may have an answer already.
-    pub(super) kept_body: Option<(Arc<Buffer>, Lease)>,
-    /// When that answer's prompt was rendered, once this one is known to differ.
-    pub(super) render_at: Option<LocalTime>,
+    /// A body that may have an answer already, for which it would have to be parsed in another way.
+    pub(super) kept_body: Option<(Arc<Buffer>, Arc<Lease>)>,
+    /// How that answer began, once this request is known to differ.
+    pub(super) began: Option<Began>,
     /// The prompt of a request that brought no ID, in case it must be sent again without the table.
     pub(super) kept_prompt: Option<Box<Parsed>>,
 }
@@ -126,7 +126,7 @@ impl Generate {
             deposit: None,
             serving: None,
             kept_body: None,
-            render_at: None,
+            began: None,
             kept_prompt: None,
         }))
     }

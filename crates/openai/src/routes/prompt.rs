@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::{Code, Error};
+use baton_gateway::{Began, Code, Error};
 use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, RequestKey};
 use baton_runtime::awake_now;
@@ -44,12 +44,12 @@ impl Api {
                     head.read_at = awake_now();
                     // Refusals that wait their turn would fill the account that every new request needs.
                     head.serving.take_if(|_| read.as_ref().is_err_and(|it| it.code == Code::Busy));
-                    read
+                    read.map(|(bytes, lease)| (bytes, Arc::new(lease)))
                 }
             };
             is_read.notify_one();
             let parsed = match self.wait_for_permit(head, read).await {
-                Ok((bytes, lease)) => self.parse(head, id.key, bytes, lease).await,
+                Ok(body) => self.parse_as_begun(head, id.key, body).await,
                 Err(error) => Err(error),
             };
             Ok(Parsed { waited: head.waited(), ..parsed? })
@@ -95,11 +95,11 @@ impl Api {
     }
 
     /// Waits for the permit to parse a body that has been read, or to refuse it.
-    pub(super) async fn wait_for_permit(
+    pub(super) async fn wait_for_permit<L>(
         &self,
         head: &Generate,
-        read: Result<(Arc<Buffer>, Lease), Error>,
-    ) -> Result<(Arc<Buffer>, Lease), Error> {
+        read: Result<(Arc<Buffer>, L), Error>,
+    ) -> Result<(Arc<Buffer>, L), Error> {
         let permitted = match read {
             Ok(read)
                 if !head.terms.class.is_batch()
@@ -125,11 +125,15 @@ impl Api {
         bytes: &Arc<Buffer>,
     ) -> Result<Arc<Model>, Error> {
         let listing = self.catalog.listing();
-        let entry = match listing.choose_at_once(bytes) {
+        let began = head.began;
+        let entry = match listing.choose_at_once(bytes).filter(|_| began.is_none()) {
             Some(entry) => entry?.clone(),
             None => {
                 let (length, bytes) = (bytes.len(), bytes.clone());
-                let choose = move || listing.choose(&bytes).cloned();
+                let choose = move || match began {
+                    Some(began) => listing.choose_again(&bytes, began.model),
+                    None => listing.choose(&bytes).cloned(),
+                };
                 self.parsers.run(head.sender(), head.wait_limit(), length, choose).await??
             }
         };
@@ -138,12 +142,60 @@ impl Api {
         model.body_limit().check(bytes.len()).map(|()| model)
     }
 
+    /// Parses the body, and keeps it if its answer may have begun with another model, date or parser.
+    async fn parse_as_begun(
+        &self,
+        head: &mut Generate,
+        key: RequestKey,
+        (bytes, lease): (Arc<Buffer>, Arc<Lease>),
+    ) -> Result<Parsed, Error> {
+        if head.has_new_id {
+            return self.parse(head, key, bytes, lease).await;
+        }
+        let mut parsed = self.parse(head, key, bytes.clone(), lease.clone()).await;
+        let listing = self.catalog.listing();
+        let may_be_for_another_model = |error: &Error| {
+            error.code == Code::ModelNotFound
+                || (error.code == Code::InvalidRequest && listing.has_several())
+        };
+        if head.began.is_none() && parsed.as_ref().is_err_and(may_be_for_another_model) {
+            head.began = Box::pin(self.find_beginning(head, key, bytes.clone())).await?;
+            if head.began.is_some() {
+                parsed = Box::pin(self.parse(head, key, bytes.clone(), lease.clone())).await;
+            }
+        }
+        let parsed = parsed?;
+        if head.began.is_some()
+            || parsed.prompt.rendered_at().is_some()
+            || parsed.ask.parsers.reasoning.is_some()
+            || listing.may_have_replaced_another(&parsed.model)
+        {
+            head.kept_body = Some((bytes, lease));
+        }
+        Ok(parsed)
+    }
+
+    /// Asks the table whether this very body has an answer, and of which model.
+    async fn find_beginning(
+        &self,
+        head: &Generate,
+        key: RequestKey,
+        bytes: Arc<Buffer>,
+    ) -> Result<Option<Began>, Error> {
+        let Some(begun) = self.gateway.find_begun(key).await else { return Ok(None) };
+        let (length, route) = (bytes.len(), head.dialect.route());
+        let digest = move || BodyDigest::of(route, &bytes);
+        let body = self.parsers.run(head.sender(), head.wait_limit(), length, digest).await?;
+        let began = Began { rendered_at: None, model: begun.model, may_reason: true };
+        Ok((body == begun.body).then_some(began))
+    }
+
     async fn parse(
         &self,
         head: &mut Generate,
         key: RequestKey,
         bytes: Arc<Buffer>,
-        lease: Lease,
+        lease: Arc<Lease>,
     ) -> Result<Parsed, Error> {
         let model = self.choose_model(head, &bytes).await?;
         let Generate { dialect, tenant, .. } = *head;
@@ -168,13 +220,13 @@ impl Api {
         head: &mut Generate,
         key: RequestKey,
         bytes: Arc<Buffer>,
-        mut lease: Lease,
+        lease: Arc<Lease>,
     ) -> Result<Parsed, Error> {
         let Generate { dialect, tenant, has_new_id, .. } = *head;
         let (length, route) = (bytes.len(), dialect.route());
         // For the copy that vLLM is sent.
-        lease.grow(length)?;
-        let (held, its_model) = ((vllm, bytes, lease), model.clone());
+        let copy = lease.memory().lease_for(Some(tenant), head.model_key, length)?;
+        let (held, its_model) = ((vllm, bytes, (lease, copy)), model.clone());
         let draft = move || {
             (
                 held.0.draft(&its_model, route, &mended(&held.1)),
@@ -182,22 +234,19 @@ impl Api {
                 held,
             )
         };
-        let (draft, body, (vllm, bytes, lease)) =
+        let (draft, body, (vllm, bytes, leases)) =
             self.parsers.run(head.sender(), head.wait_limit(), length, draft).await?;
 
         let mut draft = draft?;
-        draft.render_at = head.render_at;
+        draft.began = head.began;
         let rendered = vllm.render(tenant, head.wait_limit(), body, &mut draft).await?;
         let parse = move || {
             let (model, mut ask, prompt, plan) =
                 vllm.ask((model, tenant), dialect, &mended(&bytes), draft, &rendered)?;
             ask.sampling.seed = (!has_new_id).then_some(u128::from_le_bytes(key.0) as u64);
-            let kept = (prompt.rendered_at().is_some() && !has_new_id).then_some((bytes, lease));
-            Ok::<_, Error>((Parsed { plan, ..Parsed::new(model, ask, prompt, body) }, kept))
+            drop(leases);
+            Ok(Parsed { plan, ..Parsed::new(model, ask, prompt, body) })
         };
-        let (parsed, kept) =
-            self.parsers.run(head.sender(), head.wait_limit(), length, parse).await??;
-        head.kept_body = kept;
-        Ok(parsed)
+        self.parsers.run(head.sender(), head.wait_limit(), length, parse).await?
     }
 }

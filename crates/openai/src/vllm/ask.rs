@@ -51,7 +51,8 @@ impl Vllm {
         let (first, params) = &mut all[0];
         let prompt = plan::Prompt {
             tokens: &first.token_ids,
-            has_reasoning_parser: first.reasoning_parser_kwargs.is_some(),
+            has_reasoning_parser: first.reasoning_parser_kwargs.is_some()
+                && draft.began.is_none_or(|it| it.may_reason),
             has_reasoned: &mut first.reasoning_ended,
             is_tagged: params.structured_outputs.as_ref().map(|it| it.structural_tag.is_some()),
         };
@@ -99,7 +100,8 @@ impl Vllm {
         let mut later = asks.collect::<Result<Vec<_>, _>>()?;
         let (ask, prompt) = later.remove(0);
         let is_plain = plan.is_plain() && ask.table.is_none() && later.is_empty();
-        Ok((model, Ask { later, ..ask }, prompt, (!is_plain).then_some(plan)))
+        let parsers = self.parsers.used_by(&plan);
+        Ok((model, Ask { later, parsers, ..ask }, prompt, (!is_plain).then_some(plan)))
     }
 }
 

@@ -11,7 +11,7 @@ use baton_parser::{
     BeginsIn, CALL_FORMATS, CallFormat, Choice, Constraint, Opening, REASONING_FORMATS, Reasoning,
     ReasoningFormat, Setup, Tool, Tools,
 };
-use baton_protocol::{TokenId, Vocabulary};
+use baton_protocol::{NameDigest, TokenId, Vocabulary};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -110,6 +110,16 @@ impl Parsers {
 
     pub(super) fn has_reasoning(&self) -> bool {
         self.reasoning.is_some()
+    }
+
+    /// Those that the plan reads its answer with. The ID table stores them, so they are told by the operator's names.
+    pub(super) fn used_by(&self, Plan { setup, .. }: &Plan) -> baton_protocol::Parsers {
+        let calls = setup.tools.as_ref().zip(self.tools.as_ref()).map(|(tools, name)| {
+            let is_own_format = Some(tools.format) == self.call_format;
+            NameDigest::of(&format!("{name} {is_own_format} {}", self.are_all_tools_strict))
+        });
+        let reasoning = setup.reasoning.and(self.reasoning.as_deref()).map(NameDigest::of);
+        baton_protocol::Parsers { calls, reasoning }
     }
 
     /// Refuses a request whose calls could not be read, before vLLM sees it.
@@ -371,6 +381,19 @@ mod tests {
         assert!(why.contains("--tool-call-parser jamba") && why.contains("hermes, kimi_k2"));
         let why = known(json!({"reasoning": "granite"})).err().unwrap();
         assert!(why.contains("--reasoning-parser granite") && why.contains("qwen3"));
+    }
+
+    #[test]
+    fn an_answer_depends_only_on_the_parsers_that_read_it() {
+        let used = |parsers: Value, body| {
+            let (setup, _) = plan(parsers.clone(), body, "", None);
+            known(parsers).unwrap().used_by(&Plan { setup, ..Plan::default() })
+        };
+        let [one, other] = ["hermes", "qwen3_coder"].map(|it| json!({"tools": it}));
+        assert_eq!(used(one.clone(), json!({})), Default::default());
+        assert_ne!(used(one, with_tools(json!({}))), used(other, with_tools(json!({}))));
+        let reasoning = used(json!({"reasoning": "qwen3"}), json!({})).reasoning;
+        assert_eq!(reasoning, Some(NameDigest::of("qwen3")));
     }
 
     #[test]

@@ -155,7 +155,8 @@ impl Renderers {
             }
             let query = on_behalf_of(tenant, &draft.cache_salt);
             let step = if TOKENIZERS.contains(&draft.rendered_as) { "" } else { "/render" };
-            let time = draft.render_at.map(|it| format!("&time={}", it.0)).unwrap_or_default();
+            let time = draft.began.and_then(|it| it.rendered_at);
+            let time = time.map(|it| format!("&time={}", it.0)).unwrap_or_default();
             let path = format!("{}{step}?{query}{time}", draft.rendered_as);
             let request = Bytes::from(std::mem::take(&mut draft.request));
             let posted = self.post(&path, |tokens| draft.fitted(&request, tokens)).await;

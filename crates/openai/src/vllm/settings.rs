@@ -27,7 +27,6 @@ pub(super) fn repeated(body: &[u8], params: &SamplingParams, is_truncated: bool)
         "top_p": params.top_p.unwrap_or(1.0),
         "presence_penalty": params.presence_penalty,
         "frequency_penalty": params.frequency_penalty,
-        "max_output_tokens": params.max_tokens(),
         "truncation": if is_truncated { "auto" } else { "disabled" },
         "background": false,
     });

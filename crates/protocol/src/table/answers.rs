@@ -6,7 +6,7 @@ use std::time::Duration;
 use minicbor::{Decode, Decoder, Encode};
 
 use super::{Slot, StreamId};
-use crate::{Class, Finish, LocalTime, Logprob, NodeId, Origin, RequestKey, text};
+use crate::{Class, Finish, Form, LocalTime, Logprob, NodeId, Origin, RequestKey, text};
 
 /// Tells apart the answers of one shard. A later one has a greater number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -14,9 +14,11 @@ use crate::{Class, Finish, LocalTime, Logprob, NodeId, Origin, RequestKey, text}
 pub struct AnswerNumber(pub u64);
 
 /// How an answer began. Every gateway that goes on with it, or bills it, does so by this.
+///
+/// Each of a body's choices has its own. They have one name, and so one class, engine, adapter and form.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Beginning {
-    /// The stream that made its first token, which names it in usage logs.
+    /// The stream that made its body's first token, which names it in usage logs.
     #[n(0)]
     pub name: StreamId,
     #[n(1)]
@@ -34,6 +36,11 @@ pub struct Beginning {
     /// So many of its prompt's log-probabilities come before its first token's, in an [`Append`] and in a [`Piece`].
     #[n(6)]
     pub scores: Option<u32>,
+    /// This and the next are `None` if a gateway or a replica of 0.2.0 took part.
+    #[n(7)]
+    pub form: Option<Form>,
+    #[n(8)]
+    pub max_tokens: Option<u32>,
 }
 
 /// The stream that last made an answer's tokens. It may have ended, or have gone another way.
@@ -68,15 +75,19 @@ pub struct Summary {
     /// For how long, in table time, it has not grown since it was first opened.
     #[n(6)]
     pub idle_for: Duration,
-    /// The most tokens that a client is known to have been sent.
+    /// The most tokens that a client is known to have been sent, or that its tenant's limit has counted.
     #[n(7)]
     pub delivered: u32,
+    /// If it has not begun, the beginning of another choice of its body. Its own must have that name.
+    #[n(8)]
+    pub sibling: Option<Box<Beginning>>,
 }
 
 /// Tokens for the end of an answer's log.
 ///
 /// It wins if its slot holds the ID with its body, the ID is not cancelled, the log has no ending,
 /// `position` is the log's length, and it is either the first of its run or its run made the last append.
+/// A choice's first append must also name its answer as its body's other choices do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Append<'a> {
     #[n(0)]

@@ -22,7 +22,7 @@ pub use self::answers::{
     Unbilled,
 };
 pub use self::names::{Id, LeaseId, Lessee, Shard, Slot, StreamId, TableId, TableTime};
-use crate::{BodyDigest, Forecast, RequestKey, Tenant};
+use crate::{BodyDigest, Forecast, NameDigest, RequestKey, Tenant};
 
 /// To a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -126,7 +126,7 @@ pub enum Command {
         #[n(2)]
         late_by: Option<Duration>,
     },
-    /// Says that a client has been sent so many tokens of the answer with that name. It needs no hold.
+    /// Says that a tenant's limit has counted so many tokens of the answer with that name. It needs no hold.
     #[n(4)]
     Delivered {
         #[n(0)]
@@ -291,6 +291,9 @@ pub enum Reply {
         /// For each lookup of one ID whose answer has begun, the body that it answers.
         #[n(2)]
         begun: Vec<(u64, BodyDigest)>,
+        /// The model that each of those began with, where the table has it.
+        #[n(3)]
+        models: Option<Vec<(u64, NameDigest)>>,
     },
     /// Whether that order was carried out. Only a retirement can fail, since the lease was renewed.
     #[n(7)]

@@ -82,6 +82,8 @@ impl Lone {
         let (name, class) = (StreamId(0), chat.terms.class);
         let beginning = Beginning {
             scores: None,
+            form: None,
+            max_tokens: None,
             name,
             cached_tokens: 0,
             class,

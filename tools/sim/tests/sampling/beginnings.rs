@@ -1,9 +1,10 @@
-//! An answer keeps its ID, its name and its class for as long as it can be resumed.
+//! An ID and body keep one beginning, for all their choices and for as long as they can be resumed.
 
 use std::num::NonZeroU64;
 
-use baton_gateway::Retry;
-use baton_protocol::{Class, LocalTime};
+use baton_gateway::{Began, Choices, Retry};
+use baton_protocol::table::Id;
+use baton_protocol::{Class, LocalTime, NameDigest, Parsers};
 
 use super::*;
 
@@ -11,6 +12,15 @@ const PAST_ITS_MINUTE: Duration = Duration::from_secs(70);
 
 fn name(client: &Client) -> u64 {
     client.cursor.expect("it has had a token").origin().answer
+}
+
+/// How it has been told to parse its body again.
+#[track_caller]
+fn began(client: Client) -> Began {
+    match client.ending {
+        Some(Err(Error { retry: Some(Retry::As(began)), .. })) => began,
+        other => panic!("{other:?}"),
+    }
 }
 
 fn of_class(class: Class) -> Chat {
@@ -87,10 +97,7 @@ fn a_retry_that_was_rendered_on_another_day_is_told_the_first_time() {
         let mut fleet = Fleet::new(&PAIR);
         let first = fleet.ask("g0", &on(1));
         let first = fleet.hang_up_after(first, 10);
-        assert_eq!(
-            fleet.whole(gateway, &on(2)).ending.unwrap().unwrap_err().retry,
-            day(1).map(Retry::RenderedAt)
-        );
+        assert_eq!(began(fleet.whole(gateway, &on(2))).rendered_at, day(1));
         let resume = fleet.resume(gateway, &first);
         fleet.read_all(resume).answer();
     }
@@ -109,4 +116,127 @@ fn an_answer_that_began_with_no_table_is_never_billed_under_another_name_or_clas
     fleet.severed.clear();
     fleet.run(PAST_ITS_MINUTE);
     fleet.rest("g1", &first).assert_failed_with(EXPIRED);
+}
+
+fn choice_of(chat: &Chat, index: u8) -> Chat {
+    let mut choice = chat.clone();
+    choice.terms.choices = Choices::OfOnePrompt;
+    if index > 0 {
+        choice.terms.first_choice = Some(chat.key);
+        choice.key = chat.key.of_choice(chat.body, index);
+    }
+    choice
+}
+
+/// Half of its workers have other weights, and none samples.
+fn in_a_rolling_update() -> Fleet {
+    let mut fleet = Fleet::repeatable(&["g0", "g1", "p0", "p1", "d0", "d1"]);
+    for name in ["p1", "d1"] {
+        let mut vllm = Vllm::with_weights(1);
+        vllm.is_repeatable = true;
+        fleet.start_worker(name, vllm);
+    }
+    fleet.run(SECOND);
+    fleet
+}
+
+/// They are all of one prompt.
+#[track_caller]
+fn assert_one_beginning(fleet: &mut Fleet, choices: &[ClientId]) {
+    let choices = Vec::from_iter(choices.iter().map(|&it| fleet.read_all(it)));
+    let beginning = |it: &Client| (it.clone().answer(), name(it), it.cursor.unwrap().class());
+    choices.iter().for_each(|it| assert_eq!(beginning(it), beginning(&choices[0])));
+}
+
+#[test]
+fn a_bodys_choices_have_one_name_and_one_set_of_weights_and_none_loses_to_another() {
+    let mut fleet = in_a_rolling_update();
+    let choices = Vec::from_iter((0..8).map(|it| fleet.ask("g0", &choice_of(&chat(), it))));
+    assert_one_beginning(&mut fleet, &choices);
+    assert_eq!(fleet.gateways["g0"].counters().runs_lost, 0);
+}
+
+#[test]
+fn so_have_the_choices_of_an_unlogged_body() {
+    let mut fleet = in_a_rolling_update();
+    fleet.sever("g0", TABLE);
+    fleet.run(2 * SECOND);
+    let id = Id::new(chat().tenant, &fleet.gateways["g0"].maker().unlogged(chat().tenant));
+    let chat = Chat { key: id.key, unlogged: id.unlogged, has_new_id: true, ..chat() };
+    let choices = Vec::from_iter((0..8).map(|it| fleet.ask("g0", &choice_of(&chat, it))));
+    assert_one_beginning(&mut fleet, &choices);
+}
+
+#[test]
+fn choices_that_begin_at_two_gateways_under_two_keys_have_one_beginning() {
+    for steps in 0..10 {
+        let mut fleet = in_a_rolling_update();
+        let mut choices = Vec::new();
+        for (gateway, class, indexes) in
+            [("g0", Class::Batch, 0..3), ("g1", Class::Interactive, 2..5)]
+        {
+            choices.extend(indexes.map(|it| fleet.ask(gateway, &choice_of(&of_class(class), it))));
+            fleet.run(STEP * steps);
+        }
+        fleet.run(SECOND / 5);
+        assert!(choices.iter().all(|it| !fleet.clients[it].tokens.is_empty()), "a loser waits");
+        assert_one_beginning(&mut fleet, &choices);
+    }
+}
+
+#[test]
+fn a_choice_that_begins_only_in_a_retry_is_served_in_its_bodys_class() {
+    let mut fleet = Fleet::new(&PAIR);
+    let first = fleet.first_tokens("g0", &choice_of(&of_class(Class::Batch), 1));
+    let retry = fleet.whole("g1", &choice_of(&of_class(Class::Interactive), 0));
+    assert_eq!((name(&retry), retry.cursor.unwrap().class()), (name(&first), Class::Batch));
+}
+
+/// At its own gateway it joins the request, which is still open.
+#[test]
+fn a_duplicate_with_another_prompt_model_or_parser_is_told_how_its_answer_began() {
+    let (day, names) =
+        (NonZeroU64::new(9).map(LocalTime), ["g0", "g1", "p0", "d0", "p1+b", "d1+b"]);
+    let on = |day, tokens| Prompt::new(chat().tenant, "", vec![HARMLESS; tokens]).with_time(day);
+    let first = Chat { prompt: on(day, 2), ..chat() };
+    let parsers = Parsers { calls: None, reasoning: Some(NameDigest::of("qwen3")) };
+    let model = Some(NameDigest::of(baton_model::NAME));
+    for gateway in ["g0", "g1"] {
+        for duplicate in [
+            Chat { prompt: on(NonZeroU64::new(10).map(LocalTime), 3), ..chat() },
+            Chat { model: "b".into(), ..first.clone() },
+            Chat { terms: Terms { parsers, ..first.terms }, ..first.clone() },
+        ] {
+            let mut fleet = Fleet::new(&names);
+            let open = fleet.ask("g0", &first);
+            fleet.read(open, 10);
+            let told = began(fleet.whole(gateway, &duplicate));
+            assert_eq!(told, Began { rendered_at: day, model, may_reason: false });
+            assert_eq!(fleet.whole(gateway, &first).answer(), fleet.read_all(open).answer());
+        }
+    }
+}
+
+#[test]
+fn a_resume_gets_an_error_if_the_parser_of_its_calls_has_been_replaced() {
+    let parsed_by = |name| {
+        let parsers = Parsers { calls: Some(NameDigest::of(name)), reasoning: None };
+        Chat { terms: Terms { parsers, ..Terms::default() }, ..chat() }
+    };
+    let mut fleet = Fleet::new(&PAIR);
+    let first = fleet.first_tokens("g0", &parsed_by("hermes"));
+    let changed = Client::resuming(&first, parsed_by("qwen3_coder"));
+    fleet.rest("g1", &changed).assert_failed_with("parsers have changed");
+    fleet.rest("g1", &first).answer();
+}
+
+#[test]
+fn an_answer_keeps_its_limit_when_the_default_changes() {
+    for max_tokens in [5, 200] {
+        let mut fleet = Fleet::new(&PAIR);
+        let first = fleet.first_tokens("g0", &chat());
+        let resume = fleet.rest("g1", &Client::resuming(&first, Chat { max_tokens, ..chat() }));
+        assert_eq!((resume.tokens.len(), resume.cursor.unwrap().max_tokens()), (100, 100));
+        assert_eq!(resume.ending, Some(Ok(())));
+    }
 }

@@ -488,7 +488,7 @@ impl Fleet {
                     .and_modify(|it| it.handle_cancel_answered(self.now, id, false));
             }
             gateway::Action::Bill(_) => unreachable!("no request has a bill"),
-            gateway::Action::LookupDone(id, cancelled) => {
+            gateway::Action::LookupDone(id, cancelled, _) => {
                 let error = if cancelled.is_empty() { Error::BUSY } else { Error::CANCELLED };
                 self.clients.entry(id).and_modify(|it| it.ending = Some(Err(error)));
             }
@@ -580,6 +580,11 @@ impl Client {
             ending: None,
             cached_tokens: 0,
         }
+    }
+
+    /// It has had what `earlier` has, and its body is now parsed as that chat.
+    pub fn resuming(earlier: &Self, chat: Chat) -> Self {
+        Self { chat, ..earlier.clone() }
     }
 
     fn hear(&mut self, update: Update) {

@@ -291,3 +291,15 @@ mod known_issues {
         assert_ne!(fleet.clients[&client].ending, Some(Ok(())), "it had all in one minute");
     }
 }
+
+#[test]
+fn a_choice_whose_sibling_is_refused_counts_against_no_limit() {
+    let mut fleet = with_limit(&PAIR);
+    for number in 0..3 {
+        let prompt = Prompt::new(chat().tenant, "", vec![HARMLESS; LIMIT * 2 / 3]);
+        let choice = fleet.ask("g0", &Chat { prompt, ..chat_of(&number.to_string(), HARMLESS) });
+        assert_eq!(fleet.read(choice, 3).ending, None);
+        fleet.gateways.get_mut("g0").unwrap().handle_sibling_refused(fleet.now, choice);
+        fleet.run(SECOND);
+    }
+}

@@ -252,6 +252,11 @@ impl<R: Copy + PartialEq> Commits<R> {
         }
     }
 
+    /// Its last run lost to another choice's beginning, and not to a writer that it should wait for.
+    pub(super) fn forget_rival(&mut self) {
+        self.view.lost_at = None;
+    }
+
     fn follow(&mut self, now: Duration) {
         (self.role, self.view.lacks_room, self.view.next_read_at) = (Role::Following, false, now);
         self.pause(now);
