@@ -6,7 +6,7 @@ A review counted 48 places that could refuse an answer that had begun, and eleve
 **The rule.** A request has a `Stage`. It is `Begun` once workers have taken it or a client has had its status line, and only `Request::begin` says so.
 A client's `Last-Event-ID` is its word that its answer has begun. That word keeps every queue from refusing it, and earns nothing at the workers until the table's log has confirmed it. A word that the log does not bear out ends that client.
 
-`Request::end` is the only way in which a request ends a client. It takes a `Shortage`, which can end only new clients, or a final error.
+`Answer::end` is the one function that ends a request's clients. A queue or a limit has only a `Shortage` to report, which reaches it for new clients alone.
 
 | Where a resume could be refused | Now |
 |---|---|

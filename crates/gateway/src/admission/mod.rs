@@ -65,8 +65,8 @@ struct Charge {
 }
 
 impl Admission {
-    /// Charges a new client to its tenant until it is [released](Admission::release). It is to be
-    /// sent `replayed_tokens` at once, and the gateway's oldest token has waited for `token_delay`.
+    /// Admits a new client. It is to be sent `replayed_tokens` at once, and the gateway's oldest token has
+    /// waited for `token_delay`.
     pub(crate) fn admit(
         &mut self,
         client: ClientId,
@@ -84,17 +84,6 @@ impl Admission {
         Ok(())
     }
 
-    /// The same for a resume, which only memory can refuse. It waits for time to [replay](Self::take_replay).
-    pub(crate) fn admit_resume(
-        &mut self,
-        client: ClientId,
-        account: Account,
-        bytes: usize,
-    ) -> Result<(), Error> {
-        self.reweigh(account);
-        self.charge(client, account, bytes, Stage::Begun)
-    }
-
     /// Whether that client may be sent so many tokens at once.
     pub(crate) fn take_replay(&mut self, client: ClientId, tokens: usize) -> bool {
         let Some(&Charge { account, .. }) = self.charges.get(&client) else { return true };
@@ -105,7 +94,8 @@ impl Admission {
         has_time
     }
 
-    fn charge(
+    /// Charges the client to its tenant until it is [released](Admission::release). Nothing else refuses a resume.
+    pub(crate) fn charge(
         &mut self,
         client: ClientId,
         account: Account,
@@ -113,6 +103,7 @@ impl Admission {
         stage: Stage,
     ) -> Result<(), Error> {
         let bytes = bytes.max(self.client_bytes_min);
+        self.reweigh(account);
         if !self.limits.has_room(&self.classes, account, bytes, stage) {
             return Err(Error::busy(account.class));
         }

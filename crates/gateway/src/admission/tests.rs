@@ -42,8 +42,9 @@ fn resumes_have_room_beyond_new_requests_and_are_bounded_by_memory() {
     let (mut admission, mut clients) = (Admission::default(), (0..).map(ClientId));
     let bytes = 64 << 10;
     while admission.admit(clients.next().unwrap(), HEAVY, bytes, 0, Duration::ZERO).is_ok() {}
-    let resumes =
-        clients.take(100_000).filter(|&it| admission.admit_resume(it, HEAVY, bytes).is_ok());
+    let resumes = clients
+        .take(100_000)
+        .filter(|&it| admission.charge(it, HEAVY, bytes, Stage::Begun).is_ok());
     assert_eq!(resumes.count() * bytes, MEMORY_BYTES_DEFAULT / 16);
     assert!(admission.admit(ClientId(u64::MAX), BYSTANDER, bytes, 0, Duration::ZERO).is_ok());
 }

@@ -4,34 +4,21 @@
 use std::time::Duration;
 
 use super::Gateway;
-use super::from_clients::release_hold;
-use crate::{Chat, ClientId};
+use super::from_clients::Arrival;
+use crate::Chat;
 
 /// Each waits for one answer from the table. Further ones are told to try again.
 const CONTENDERS_MAX: usize = 64;
 
-pub(super) struct Contender {
-    client: ClientId,
-    chat: Chat,
-    write_delay: Duration,
-    since: Duration,
-}
-
 impl Gateway {
     /// Opens the request once no other body that the table has yet to grant has its ID.
-    pub(super) fn open_in_turn(
-        &mut self,
-        now: Duration,
-        client: ClientId,
-        chat: Chat,
-        write_delay: Duration,
-    ) {
-        if !self.is_contended(&chat) || self.contenders.len() == CONTENDERS_MAX {
-            return self.open_within_limit(now, client, chat, write_delay);
+    pub(super) fn open_in_turn(&mut self, now: Duration, arrival: Arrival) {
+        if !self.is_contended(&arrival.chat) || self.contenders.len() == CONTENDERS_MAX {
+            return self.open_within_limit(now, arrival);
         }
         // It is refused with the other if the table is silent.
-        self.hold_back(now, client, &chat);
-        self.contenders.push(Contender { client, chat, write_delay, since: now });
+        self.hold_back(now, &arrival);
+        self.contenders.push(arrival);
     }
 
     pub(super) fn is_contended(&self, chat: &Chat) -> bool {
@@ -44,16 +31,8 @@ impl Gateway {
         let Some(index) = self.contenders.iter().position(|it| !self.is_contended(&it.chat)) else {
             return false;
         };
-        let Contender { client, mut chat, write_delay, since } = self.contenders.remove(index);
-        if let Some((key, _)) = self.clients.remove(client) {
-            let waited = now.saturating_sub(since);
-            chat.waited += waited;
-            chat.timeout = chat.timeout.map(|it| it.saturating_sub(waited));
-            self.open_within_limit(now, client, chat, write_delay);
-            if !self.clients.contains(client) {
-                release_hold(now, key, &self.clients, &mut self.ids);
-            }
-        }
+        let arrival = self.contenders.remove(index);
+        self.let_go(now, arrival, Self::open_within_limit);
         true
     }
 }

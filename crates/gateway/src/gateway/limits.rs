@@ -8,19 +8,10 @@ use baton_protocol::{BodyDigest, Tenant};
 use rustc_hash::FxHashSet;
 
 use super::Gateway;
-use super::from_clients::release_hold;
+use super::from_clients::Arrival;
 use crate::quotas::{Claim, Verdict};
 use crate::request::Request;
-use crate::{Chat, ClientId, Error, Stage, TenantTerms, Update};
-
-/// A request that has yet to be admitted.
-pub(super) struct Arrival {
-    chat: Chat,
-    write_delay: Duration,
-    at: Duration,
-    /// What it gets, unless the ID table says that its answer has begun.
-    refusal: Option<Error>,
-}
+use crate::{ClientId, Stage, TenantTerms, Update};
 
 impl Gateway {
     /// Those tenants have these terms from now on, for their running requests too. Others keep theirs.
@@ -42,27 +33,22 @@ impl Gateway {
     }
 
     /// Opens the request as soon as its tenant's limit allows, or refuses it.
-    pub(super) fn open_within_limit(
-        &mut self,
-        now: Duration,
-        client: ClientId,
-        chat: Chat,
-        write_delay: Duration,
-    ) {
+    pub(super) fn open_within_limit(&mut self, now: Duration, arrival: Arrival) {
+        let (client, chat) = (arrival.client, &arrival.chat);
         if self.quotas.limit_of(chat.tenant).is_none()
             || chat.stage() == Stage::Begun
             || self.request_with(chat.key).is_some_and(Request::has_begun)
             || self.check_open(now, chat.key).is_err()
         {
-            return self.open_request(now, client, chat, write_delay);
+            return self.open_request(now, arrival);
         }
-        let verdict = self.quotas.apply(now, client, Claim::of(&chat));
+        let verdict = self.quotas.apply(now, client, Claim::of(chat));
         match verdict {
             Poll::Ready(_) => self.clients.add_early(client, chat.key, chat.deadline(now)),
             // So its wait for the table does not come on top of this one.
-            Poll::Pending => self.hold_back(now, client, &chat),
+            Poll::Pending => self.hold_back(now, &arrival),
         }
-        self.held_back.insert(client, Arrival { chat, write_delay, at: now, refusal: None });
+        self.held_back.insert(client, (arrival, None));
         if let Poll::Ready(result) = verdict {
             self.handle_verdict(now, (client, result));
         }
@@ -70,9 +56,9 @@ impl Gateway {
 
     /// Acts on the verdict for a request that has been held back. A limit refuses only new answers.
     pub(super) fn handle_verdict(&mut self, now: Duration, (client, result): Verdict) {
-        let arrival = self.held_back.get_mut(&client).expect("each has one verdict");
-        arrival.refusal = result.err();
-        if arrival.refusal.is_some() && !arrival.chat.has_new_id {
+        let (arrival, refusal) = self.held_back.get_mut(&client).expect("each has one verdict");
+        *refusal = result.err();
+        if refusal.is_some() && !arrival.chat.has_new_id {
             let waited = now.saturating_sub(arrival.at);
             self.ids.look_up(now, LookupId(client.0), &[arrival.chat.key], waited);
         } else {
@@ -87,23 +73,13 @@ impl Gateway {
         client: ClientId,
         begun: Option<BodyDigest>,
     ) {
-        let Arrival { mut chat, write_delay, at, refusal } =
-            self.held_back.remove(&client).expect("it is let go once");
-        let (claim, waited) = (Claim::of(&chat), now.saturating_sub(at));
-        // It counts as finished while it is early, and its outcome would go uncounted.
-        if self.clients.remove(client).is_some() {
-            match refusal.filter(|_| begun != Some(chat.body)) {
-                None => {
-                    chat.waited += waited;
-                    chat.timeout = chat.timeout.map(|it| it.saturating_sub(waited));
-                    self.open_request(now, client, chat, write_delay);
-                }
-                Some(error) => self.updates.push((client, Update::Failed(error))),
-            }
-            if !self.clients.contains(client) {
-                release_hold(now, claim.key, &self.clients, &mut self.ids);
-            }
-        }
+        let (arrival, refusal) = self.held_back.remove(&client).expect("it is let go once");
+        let (claim, refusal) =
+            (Claim::of(&arrival.chat), refusal.filter(|_| begun != Some(arrival.chat.body)));
+        self.let_go(now, arrival, |gateway, now, arrival| match refusal {
+            None => gateway.open_request(now, arrival),
+            Some(error) => gateway.updates.push((client, Update::Failed(error))),
+        });
         self.release_unless_open(&claim);
     }
 

@@ -12,7 +12,7 @@ pub(super) struct Meter {
     /// How much of the answer some client has had. Any other may read that much for nothing.
     counted: u32,
     /// A reader has started since the last token was counted.
-    has_new_reader: bool,
+    pub(super) has_new_reader: bool,
     /// The log has tokens that must wait for the limit.
     is_paused: bool,
 }
@@ -23,10 +23,6 @@ impl Meter {
         context.quotas.limit_of(chat.tenant)?;
         context.quotas.begin(&claim);
         Some(Box::new(Self { claim, counted: 0, has_new_reader: false, is_paused: false }))
-    }
-
-    pub(super) fn note_new_reader(&mut self) {
-        self.has_new_reader = true;
     }
 
     /// Another connection has been sent so many tokens, which counted then.

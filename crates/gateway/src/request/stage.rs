@@ -1,44 +1,29 @@
-//! Whether a request has begun, and every way in which it ends for its clients.
+//! Whether a request has begun, and whose wait may be ended.
 //!
 //! A queue or a limit can only report a [`Shortage`]. That ends the wait of new clients, and never that of
 //! a client that resumes or has had its status line.
 
-use std::time::Duration;
-
-use baton_protocol::Priority;
+use baton_protocol::{Class, Priority};
 
 use super::answer::Newcomer;
 use super::{Context, Request};
 use crate::{Code, Error, Stage};
 
-/// Why a request cannot go on now.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Shortage {
-    /// Workers have no room or no time.
-    Room,
-    Transfers,
-    Workers,
-    /// No worker in reach has a pool that could hold it.
-    LargePools,
-    /// The deadline for its first token has passed.
-    Time,
-    /// The same, while it waited for the ID table.
-    Commits,
-}
+/// Why a request cannot go on now. Only [`Request::refuse_if`] can make an error of it.
+pub(super) struct Shortage(Error);
 
-/// What may end a client's wait.
-pub(super) enum Reason<'a> {
-    NotNow(Shortage),
-    /// Waiting would not help.
-    Final(&'a Error),
-}
+impl Shortage {
+    pub(super) const TRANSFERS: Self =
+        Self(Code::Busy.because("Transfers between workers are stalled. Try again shortly."));
+    pub(super) const TIME: Self =
+        Self(Code::Unavailable.because("No token came in time. Retry the request."));
+    pub(super) const WORKERS: Self = Self(Error::NO_WORKERS);
+    pub(super) const LARGE_POOLS: Self = Self(Error::TOO_LONG);
+    pub(super) const COMMITS: Self = Self(Error::UNCOMMITTED);
 
-/// When a new client is given up. A resume has no such deadline.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Deadline {
-    /// It is still in time for `busy`.
-    Refusal,
-    FirstToken,
+    pub(super) fn of_room(class: Class) -> Self {
+        Self(Error::busy(class))
+    }
 }
 
 impl Request {
@@ -57,48 +42,18 @@ impl Request {
         if self.has_begun() { Priority::Running } else { Priority::New }
     }
 
-    /// Ends every client's wait, and with that the request.
+    /// Ends every client's wait, and with that the request. It is for what waiting would not mend.
     pub(crate) fn fail(&mut self, context: &mut Context, error: &Error) {
-        self.end(context, Reason::Final(error), |_| true);
+        self.answer.end(context, error, true, |_| true);
     }
 
-    /// Refuses the new clients that have waited for longer than `patience`. False if there are none.
-    pub(super) fn refuse_after(
+    /// Ends the wait of the new clients that are due. False if there are none.
+    pub(super) fn refuse_if(
         &mut self,
         context: &mut Context,
-        patience: Duration,
-        shortage: Shortage,
+        Shortage(error): Shortage,
+        is_due: impl Fn(&Newcomer) -> bool,
     ) -> bool {
-        let now = context.awake;
-        self.end(context, Reason::NotNow(shortage), |it| {
-            it.is_some_and(|it| now - it.since > patience)
-        })
-    }
-
-    /// Ends the clients that the reason concerns, and says whether there were any. `concerns` is given each
-    /// newcomer, and `None` for a client that has had its status line.
-    pub(super) fn end(
-        &mut self,
-        context: &mut Context,
-        reason: Reason,
-        concerns: impl Fn(Option<&Newcomer>) -> bool,
-    ) -> bool {
-        let error = match reason {
-            Reason::Final(error) => error.clone(),
-            Reason::NotNow(Shortage::Room) => Error::busy(self.class),
-            Reason::NotNow(Shortage::Transfers) => {
-                Code::Busy.because("Transfers between workers are stalled. Try again shortly.")
-            }
-            Reason::NotNow(Shortage::Workers) => Error::NO_WORKERS,
-            Reason::NotNow(Shortage::LargePools) => Error::TOO_LONG,
-            Reason::NotNow(Shortage::Time) => {
-                Code::Unavailable.because("No token came in time. Retry the request.")
-            }
-            Reason::NotNow(Shortage::Commits) => Error::UNCOMMITTED,
-        };
-        let may_end = |newcomer: Option<&Newcomer>| {
-            matches!(reason, Reason::Final(_)) || newcomer.is_some_and(|it| it.deadline.is_some())
-        };
-        self.answer.dismiss(context, &error, |it| may_end(it) && concerns(it))
+        self.answer.end(context, &error, false, |it| it.stage() == Stage::New && is_due(it))
     }
 }

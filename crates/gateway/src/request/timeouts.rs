@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use baton_protocol::{FirstTokenLimit, QUEUE_WAIT_MAX};
 
-use super::answer::Newcomer;
+use super::answer::{Deadline, Newcomer};
 use super::deadlines::{FIRST_TOKEN_LIMIT, REFUSE_AFTER};
-use super::earlier_streams::Parked;
-use super::stage::{Deadline, Reason, Shortage};
+use super::stage::Shortage;
 use super::{Context, Fill, Request, State, Transfer};
 use crate::LinkId;
 
@@ -166,9 +165,6 @@ impl Request {
             }
             State::Filling(_, Fill::Accepted | Fill::Staged) => faults == 0 || is_progressing,
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
-            // Its decode may still have the stream.
-            State::Adopting(_) => true,
-            State::Queued if self.details.earlier.parked == Some(Parked::Hinted) => true,
             _ => self.commits.is_following() || (waits_for_table && !self.is_speculating()),
         };
         let fails_at = self.details.deadlines.fails_at(context.objective);
@@ -178,24 +174,23 @@ impl Request {
         let is_excused = waits_for_table && retries.excused_token_at().is_some_and(is_committing);
         let gives_way = self.is_refused_when_late(context);
         let may_run_on = (self.may_overrun(context) && is_progressing && !gives_way) || is_excused;
-        let refused_before = context.awake.saturating_sub(REFUSE_AFTER);
+        let now = context.awake;
         let is_due =
-            |it: &Newcomer| it.since < refused_before && it.deadline == Some(Deadline::Refusal);
-        let shortage = if faults > 0 { Shortage::Transfers } else { Shortage::Room };
-        if !is_on_its_way
-            && self.end(context, Reason::NotNow(shortage), |it| it.is_some_and(is_due))
-        {
+            |it: &Newcomer| now - it.since > REFUSE_AFTER && it.deadline == Some(Deadline::Refusal);
+        let shortage = if faults > 0 { Shortage::TRANSFERS } else { Shortage::of_room(self.class) };
+        if !is_on_its_way && self.refuse_if(context, shortage, is_due) {
             context.router.overload[self.class].count(self.answer.position(), false);
         }
-        self.answer.pass_refusals(refused_before);
+        self.answer.newcomers.iter_mut().for_each(|it| it.pass_refusal(now));
 
         let limit = self.details.deadlines.first_token_limit(context.objective);
+        let is_late = |it: &Newcomer| now - it.since > limit && !may_run_on;
         let shortage = match waits_for_table {
-            true => Shortage::Commits,
-            false if gives_way && is_progressing => Shortage::Room,
-            false => Shortage::Time,
+            true => Shortage::COMMITS,
+            false if gives_way && is_progressing => Shortage::of_room(self.class),
+            false => Shortage::TIME,
         };
-        if !may_run_on && self.refuse_after(context, limit, shortage) && !waits_for_table {
+        if self.refuse_if(context, shortage, is_late) && !waits_for_table {
             context.router.overload[self.class].count_unserved();
         }
     }
