@@ -460,6 +460,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A grammar cut an XML call's value at a closing tag](grammar-cut-a-value-at-a-closing-tag.md)
 - [A required property that came early took an earlier one's name](a-value-under-an-earlier-name.md)
 - [Constraints that were accepted, and then failed or never ended](constraints-that-failed-after-admission.md)
+- [A GLM call with a nullable string never ended](glm-call-with-a-nullable-string-never-ended.md)
+- [Mistral's JSON was taken for reasoning, and never ended](a-format-was-taken-for-tagged-reasoning.md)
+- [A valid strict XML call was read with a wrong type, and got `invalid_answer`](strict-xml-arguments-had-the-wrong-type.md)
 - [A restored replica that voted](a-restored-replica-that-voted.md)
 - [One sick gateway took every request](one-sick-gateway-took-every-request.md)
 - [The losses that went when the table got a disk](losses-that-went-with-the-disk.md)

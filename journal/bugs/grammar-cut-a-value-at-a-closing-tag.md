@@ -17,10 +17,12 @@ That alone would lose `required`. A model that ends its call too early has writt
 | Let the call end, and fail it | Models often leave out an argument that is required and nullable |
 | **Let it write the markup, then force the argument** | Chosen. The parser passes over that markup in a strict call. So it does for the start of an argument too many, after which the call's end is forced |
 
+The first try asked for a text that has the tag and keeps to a `maxLength`. llguidance looked for one by counting up to that limit, and refused 169 more of MaskBench's schemas. The limit is now lowered by the tag's length instead.
+
 A renderer marks the tags that vLLM has made, since a client's own has no parser, and keeps its meaning.
 
 **The cost.** A model that was led in this way has odd markup in its context, and no real weights were run to see how it goes on. A gateway of 0.2.0 fails such a call. After a quoted tag, a string's length and pattern are checked only at the end, and so is the `minLength` of one that could have quoted it.
 
-**What stays.** A value that spells a whole new argument or the call's whole end is still read so. A string ends at a tag if its text up to there keeps to its pattern, and does not with the tag. Kimi K3's grammar is vLLM's own, and keeps `<|` out of a string with a `maxLength`.
+**What stays.** A value that spells a whole new argument or the call's whole end is still read so. A string with a pattern can quote the tag only if its text up to there keeps to that pattern, since a grammar cannot say what merely begins a match. Kimi K3's grammar is vLLM's own, and keeps `<|` out of a string with a `maxLength`.
 
 **The tests.** `test_a_grammar_and_its_parser_agree_on_where_a_value_ends` and `test_a_model_is_led_on_from_an_early_end_or_an_extra_argument`. They also cover GLM-4.5's newline after a name, which was masked.

@@ -13,10 +13,10 @@ import re
 from typing import Any, NamedTuple
 
 from .lark import EMPTY, NOTHING, Body, either, literal, then, without
-from .objects import Layout, Member, Sequels, object_of
+from .objects import Layout, Member, Sequels, object_of, required_in
 from .schemas import Values, listed_in
-from .strings import BETWEEN_TAGS, is_any_string
-from .subschemas import Branch, types_of, values_of
+from .strings import BETWEEN_TAGS, is_any_string, may_have
+from .subschemas import Branch, counts_of, types_of, values_of
 
 
 class Style(NamedTuple):
@@ -42,6 +42,38 @@ STYLES = {
 SPACE = r"/[ \t\r\n]{0,16}/"
 # A parser would not read such a name whole.
 CUT_NAME = re.compile(r'[<>"\n]|^\s|\s$|^$')
+COSTLY_REPEAT = re.compile(r"\)[*+{]|\d{4}")
+
+
+def schema_of_shallow_call(format: Any) -> dict[str, Any] | None:
+    """vLLM spells out the arguments of a tool of GLM's that is not strict, and ends each at its first tag."""
+    style, properties = STYLES["glm_xml"], {}
+
+    def schema_of(value: dict[str, Any]) -> Any:
+        match value["type"]:
+            case "or":
+                return {"anyOf": [*map(schema_of, value["elements"])]}
+            case "const_string":
+                return {"const": value["value"]}
+        return value.get("json_schema", {"type": "string"})
+
+    match format:
+        case {"type": "star", "content": {"type": "or", "elements": arguments}}:
+            pass
+        case {"type": "star", "content": argument}:
+            arguments = [argument]
+        case _:
+            return None
+    for it in arguments:
+        match it.get("elements"):
+            case [{"value": start}, value, {"value": style.end}]:
+                name = start.removeprefix(style.before_name).removesuffix(style.before_text)
+                properties[name] = schema_of(value)
+            case _:
+                return None
+    if any(map(CUT_NAME.search, properties)) or style.end in json.dumps(properties):
+        return None
+    return {"type": "object", "properties": properties, "additionalProperties": False}
 
 
 def padded(markup: str) -> Body:
@@ -62,10 +94,17 @@ def arguments(
 
     def start_of_string(branch: Branch) -> Body:
         """Up to its first closing tag, if its rules allow that tag too. The gateway checks any more of it."""
-        short = tuple({key: it[key] for key in it.keys() - {"minLength"}} for it in branch)
-        if is_any_string(rules, short):
+        patterns, most = values_of(branch, "pattern"), counts_of(branch, "Length")[1]
+        room = {} if most is None else {"maxLength": most - len(style.end)}
+        if not may_have(rules, style.end, branch):
+            return ""
+        if is_any_string(rules, short := (room, *({"pattern": it} for it in patterns))):
             return then(any_text, end)
-        return f"({any_text} {end} & {newline} {values.strings(short, BETWEEN_TAGS)})"
+        text = values.strings(short, BETWEEN_TAGS)
+        # llguidance finds a text with the tag only by counting up to each limit.
+        if text and not room and not any(map(COSTLY_REPEAT.search, patterns)):
+            return f"({any_text} {end} & {newline} {text})"
+        return then(newline, text and f"({text} & {any_text})", f"({newline})?", end)
 
     def member(name: Body, schemas: list[Any]) -> Member:
         branches = values.subschemas.branches(schemas)
@@ -114,7 +153,8 @@ def arguments(
     layout = Layout(BETWEEN_TAGS, member, (EMPTY, EMPTY), EMPTY, False, sequels)
     branches = [it for it in values.subschemas.branches([root]) if "object" in types_of(it)]
     for branch in branches:
-        if any(CUT_NAME.search(name) for it in values_of(branch, "properties") for name in it):
+        lists = [*values_of(branch, "properties"), required_in(branch)]
+        if any(CUT_NAME.search(name) for it in lists for name in it):
             why = "this model's calls cannot have a name with `<`, `>`, a quote or padding"
             raise ValueError(why)
         rules.left_out |= {key for it in branch for key in it.keys() & {"const", "enum"}}

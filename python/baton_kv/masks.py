@@ -4,7 +4,7 @@ The connector alone does not load this.
 """
 
 from collections import deque
-from functools import cache
+from functools import cache, partial
 from threading import Lock
 from typing import Any, NamedTuple
 from weakref import ref
@@ -151,6 +151,11 @@ class Answer(StructuredOutputGrammar):
                 begun := self._matched(token)
             ):
                 return begun
+            if (
+                self._reasoning.may_be_skipped(state.thought)
+                and token not in self._reasoning.first_ids
+            ):
+                return self._matched(token)
             return state._replace(thought=self._reasoning.after(state.thought, token, text))
         return self._matched(token)
 
@@ -173,18 +178,24 @@ class Answer(StructuredOutputGrammar):
         return not self._matchers or any(it.may_end() for it in self._live())
 
     def _mask(self) -> Any:
-        thought, words = self._states[-1].thought, len(self._ends_mask)
+        thought = self._states[-1].thought
         if thought and self._reasoning and (forced := self._reasoning.forced(thought)) is not None:
             return mask_of([forced], len(self._texts))
-        if thought or not self._matchers:
+        if thought and self._reasoning and self._reasoning.may_be_skipped(thought):
+            tags = mask_of(self._reasoning.first_ids, len(self._texts))
+            mask = self._allowed() & self._texts_mask | tags
+        elif thought or not self._matchers:
             mask = ~self._ends_mask
         else:
-            masks = [numpy.frombuffer(it.mask(), "int32", words) for it in self._live()]
-            allowed = numpy.bitwise_or.reduce(masks)
+            allowed = self._allowed()
             if self._stop_ids and not ((allowed & self._texts_mask).any() or self._may_end()):
                 self._take_stops_for_text(allowed)
             mask = allowed & self._texts_mask
         return mask | self._ends_mask if self._may_end() else mask
+
+    def _allowed(self) -> Any:
+        masks = [numpy.frombuffer(it.mask(), "int32", len(self._ends_mask)) for it in self._live()]
+        return numpy.bitwise_or.reduce(masks)
 
     def _take_stops_for_text(self, allowed: Any) -> None:
         """A stop token never cuts a grammar short. One that is the only way on stops nothing from then on."""
@@ -216,6 +227,10 @@ def enforce_grammars(manager: Any) -> None:
         if rules := variables.get(RULES):
             forced_ids = getattr(config.reasoning_config, "reasoning_end_token_ids", None) or ()
             reasoning = Reasoning(**rules, forced_ids=forced_ids)
+            if reasoning.start and reasoning.needs_answer and not reasoning.has_headers:
+                tags = [reasoning.start, reasoning.end]
+                encode = partial(tokenizer.encode, add_special_tokens=False)
+                reasoning.first_ids = [it if isinstance(it, int) else encode(it)[0] for it in tags]
         ends = set(params.all_stop_token_ids or [tokenizer.eos_token_id])
         if reasoning and reasoning.is_free:
             return Answer([], reasoning, compiler.tokens, ends, set())

@@ -46,11 +46,16 @@ class Reasoning:
     start: str | None = None
     # What is forced on the answer when the budget is spent.
     forced_ids: Sequence[int] = ()
+    # If there are any, reasoning begins with one of these tokens, and any other begins the grammar.
+    first_ids: Sequence[int] = ()
     # The answer is a list of messages, and any may be reasoning. Its grammar spells them all out.
     has_headers: bool = False
 
     def first_thought(self) -> Thought:
         return Thought(counted=None if self.start else 0)
+
+    def may_be_skipped(self, thought: Thought) -> bool:
+        return bool(self.first_ids) and not thought.tokens
 
     def opens_a_call(self, thought: Thought, text: bytes) -> bool:
         return not thought.tokens and text.decode(errors="replace") in self.call_starts

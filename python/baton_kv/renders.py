@@ -11,6 +11,7 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
+from .arguments import schema_of_shallow_call
 from .clock import CLOCK, Clock
 from .grammars import (
     CHECKED,
@@ -223,6 +224,9 @@ def _mend_grammar_of_calls(
     def mend(format: Any) -> None:
         if isinstance(format, dict) and format.get("type") == "json_schema":
             format["json_schema"] = as_arguments(format["json_schema"])
+        elif schema := schema_of_shallow_call(format):
+            format |= {"type": "json_schema", "json_schema": schema, "style": "glm_xml"}
+            del format["content"]
         elif isinstance(format, dict | list):
             for it in format.values() if isinstance(format, dict) else format:
                 mend(it)

@@ -14,6 +14,8 @@ UNCHECKED_FORMATS += ["iri", "iri-reference", "idn-email", "idn-hostname"]
 WHOLE_FORMATS = ["date", "duration", "ipv4", "ipv6", "uuid", "uri", "uri-reference", "uri-template"]
 
 REPEATED_GROUP = re.compile(r"\)[*+{]")
+# `searching` writes every letter and class so.
+RANGE = re.compile(r"\\x\{(\w+)\}-\\x\{(\w+)\}")
 
 HEX = "[0-9a-fA-F]"
 RAW_OR_SHORT = r'[^"\\\x00-\x1f]|\\["\\bfnrt]'
@@ -70,6 +72,16 @@ def strings(rules: Rules, branch: Branch, spelling: Spelling) -> Body:
 
 def is_any_string(rules: Rules, branch: Branch) -> bool:
     return counts_of(branch, "Length") == (0, None) and not _patterns_of(rules, branch)
+
+
+def may_have(rules: Rules, tag: str, branch: Branch) -> bool:
+    """Whether a string has no `format`, and each of its patterns has a place for each letter of that tag."""
+    patterns = _patterns_of(rules, branch)
+    for pattern in patterns:
+        ranges = [(int(a, 16), int(b, 16)) for a, b in RANGE.findall(searching(pattern, False))]
+        if not all(any(first <= ord(it) <= last for first, last in ranges) for it in tag):
+            return False
+    return {*patterns} <= {*values_of(branch, "pattern")}
 
 
 def fits(rules: Rules, text: str, branch: Branch) -> bool:

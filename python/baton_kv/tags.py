@@ -38,6 +38,33 @@ def _is_optional_and_closed(it: Format) -> bool:
     return bool(inner) and inner[-1].get("type") == "const_string"
 
 
+def _with_free_text_closed(elements: list[Format]) -> list[Format]:
+    """Moves a fixed text into each way of a choice before it, if one ends in free text that would swallow it."""
+
+    def is_open(it: Format) -> bool:
+        match it.get("type"):
+            case "or":
+                return any(map(is_open, it["elements"]))
+            case "sequence":
+                return any(map(is_open, it["elements"][-1:]))
+        return it.get("type") == "any_text"
+
+    def closed(it: Format, text: Format) -> Format:
+        if it.get("type") == "or":
+            return it | {"elements": [closed(way, text) for way in it["elements"]]}
+        parts = it["elements"] if it.get("type") == "sequence" else [it]
+        return {"type": "sequence", "elements": [*parts, text]}
+
+    joined: list[Format] = []
+    for it in elements:
+        last = joined[-1] if joined else {}
+        if it.get("type") == "const_string" and last.get("type") != "any_text" and is_open(last):
+            joined[-1] = closed(last, it)
+        else:
+            joined.append(it)
+    return joined
+
+
 class Tags:
     def __init__(self, rules: Rules, spaces_max: int | None, is_checked: bool) -> None:
         """Unless the format is a client's own tag, the gateway parses and checks the answer."""
@@ -69,6 +96,7 @@ class Tags:
                 middle = self._calls(calls, [end["value"]])
                 return [*self._parts(start, []), *middle, *self._parts(end, [])]
             case "sequence":
+                it = it | {"elements": _with_free_text_closed(it["elements"])}
                 elements = [self._parts(each, ends) for each in it["elements"]]
                 for each, following in zip(it["elements"], elements[1:], strict=False):
                     if each.get("type") in FREE_TEXTS and not all(n.is_regular for n in following):

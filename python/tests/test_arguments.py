@@ -177,6 +177,7 @@ def test_a_loose_tools_argument_may_have_any_name_that_its_tag_can_hold(style: s
     [
         taking({"enum": ["a", "a</parameter>b"]}),
         *({"type": "object", "properties": {it: STRING}} for it in ("a>b", " a", 'a"')),
+        {"type": "object", "required": ["<a>"]},
     ],
     ids=json.dumps,
 )
@@ -228,7 +229,13 @@ def test_a_grammar_and_its_parser_agree_on_where_a_value_ends(name: str, choice:
     values = [it for it in values if section_end or not re.search(rf"{end}\s*{call_end}", it)]
     calls = [{"x": one, "y": other} for one, other in zip(values, values[::-1], strict=True)]
     texts = [written_call(name, **it) for it in calls]
-    for limits in [{}, {"minLength": 1}, {"maxLength": 200}, {"pattern": "^[^@]*$"}]:
+    for limits in [
+        {},
+        {"minLength": 1},
+        {"maxLength": 100_000},
+        {"pattern": "^[^@]{0,9000}$"},
+        {"pattern": "^[^@]*$"},
+    ]:
         rules = PAIR | {"properties": dict.fromkeys("xy", STRING | limits)}
         allows = judge_of_tag(tag_of_call(name, rules, choice))
         for call, text, answer in zip(calls, texts, parsed(name, rules, texts, True), strict=True):

@@ -140,3 +140,13 @@ def test_a_matcher_that_meets_a_limit_fails_its_request_and_does_not_end_it() ->
             break
         assert it.write([token])
     assert it.allowed() == {END} and not it.write([END])
+
+
+def test_a_model_that_always_tags_its_reasoning_may_begin_with_its_grammar() -> None:
+    rules = {"start": "<think>", "needs_answer": True}
+    it = Answering(rules, choice=["yes"])
+    assert it.encode("Hm")[0] not in it.allowed() and it.write("yes") and it.allowed() == {END}
+    for thought in ["<think>Hm</think>", "</think>"]:
+        it = Answering(rules, choice=["yes"])
+        assert it.encode(thought)[0] in it.allowed()
+        assert it.write(thought + "yes") and it.allowed() == {END}

@@ -18,7 +18,7 @@ from fleet import MODEL
 from matching import judge
 from starlette.responses import JSONResponse
 from starlette.types import Message, Receive, Scope, Send
-from test_arguments import tag_of_call
+from test_arguments import tag_of_call, written_call
 from tokenizers import Tokenizer, decoders, models
 from transformers import AutoTokenizer, TokenizersBackend
 from trier import Trier
@@ -28,6 +28,7 @@ from vllm.entrypoints.openai.chat_completion.protocol import (
 )
 from vllm.parser.parser_manager import ParserManager
 from vllm.renderers.online_derenderer import OnlineDerenderer, _seed_stream_state
+from vllm.tool_parsers.structural_tag_registry import get_model_structural_tag
 from vllm.tool_parsers.utils import get_json_schema_from_tools
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from xgrammar import TokenizerInfo
@@ -336,3 +337,22 @@ def test_a_text_that_no_tokens_can_spell_is_refused(trier: Trier) -> None:
     ]:
         answer = rendering(trier, {"structured_outputs": outputs}, {"sampling_params": {}})
         assert ("error" in answer) == is_refused, outputs
+
+
+def test_a_loose_call_of_glms_ends_each_value_where_its_parser_does(trier: Trier) -> None:
+    kinds = {"x": {"type": ["string", "null"]}, "y": {"enum": [1, "b"]}, "z": {"type": "array"}}
+    tools = [{"type": "function", "function": {"name": "w", "parameters": {"properties": kinds}}}]
+    request = ChatCompletionRequest(messages=[], tools=tools, tool_choice="required")
+    tag = get_model_structural_tag("glm_4_7", request.tools, "required", reasoning=False)
+    rendered = {
+        "sampling_params": {"structured_outputs": {"structural_tag": tag.model_dump_json()}}
+    }
+    answer = rendering(trier, {"tools": tools, "tool_choice": "required"}, rendered)
+    allows = judge(
+        answer["sampling_params"]["structured_outputs"]["structural_tag"], "structural_tag"
+    )
+    for text in ["cats", "null", "a</arg_value>b"]:
+        assert allows(written_call("glm45", x=text, y="1", z="[1]")), text
+    assert not any(
+        allows(written_call("glm45", **it)) for it in [{"y": "c"}, {"z": "1"}, {"v": "1"}]
+    )

@@ -35,6 +35,10 @@ FORMATS = [
     ANY | {"max_chars": 2},
     between("<", ANY, [">", "ab"]),
     {"type": "sequence", "elements": [between("<", ANY, ">"), NUMBER]},
+    {
+        "type": "sequence",
+        "elements": [{"type": "or", "elements": [NUMBER, ANY | {"excludes": [">>"]}]}, text(">>")],
+    },
     *(TRIGGERED | it for it in OPTIONS),
     TRIGGERED | {"excludes": ["ab"]},
     TRIGGERED | {"triggers": ["<a", "<b"]},

@@ -53,6 +53,8 @@ pub enum BeginsIn {
     Body,
     /// In its reasoning if it begins with that tag, or if the end of that follows.
     Either,
+    /// In its reasoning if it begins with that tag. Otherwise its grammar holds from the first token.
+    TagOrGrammar,
 }
 
 pub struct Parser {
@@ -350,7 +352,9 @@ impl Parser {
 
     /// The engine still waits for that tag, unless it was told that the answer begins in its body.
     fn begin_body_with_no_tag(&mut self, may_have_tag: bool) {
-        let is_awaited = self.reasoning.is_some_and(|it| it.begins_in != BeginsIn::Body);
+        let awaits =
+            |it: Reasoning| !matches!(it.begins_in, BeginsIn::Body | BeginsIn::TagOrGrammar);
+        let is_awaited = self.reasoning.is_some_and(awaits);
         self.phase = Phase::Body;
         let has_grammar = !is_awaited || (may_have_tag && self.opens_with_call);
         self.body.iter_mut().for_each(|body| body.has_grammar = has_grammar);

@@ -49,6 +49,11 @@ impl Vllm {
 
         // The prompts of a list differ only in their tokens and limits, so the first stands for all.
         let (first, params) = &mut all[0];
+        if params.structured_outputs.is_none()
+            && let Some(tag) = self.parsers.tag_that_forces_a_call(&draft.demands)
+        {
+            first.set_structural_tag(&tag, params);
+        }
         let prompt = plan::Prompt {
             tokens: &first.token_ids,
             has_reasoning_parser: first.reasoning_parser_kwargs.is_some()

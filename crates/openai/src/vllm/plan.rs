@@ -16,6 +16,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::demands::{Calls, Demands, Function, Grammar};
+use super::forcing;
 use super::marks::{Marks, text_of};
 use super::samples::Samples;
 use super::thinking::Thinking;
@@ -127,6 +128,10 @@ impl Parsers {
         demands.calls.iter().try_for_each(|_| self.call_format().map(drop))
     }
 
+    pub(super) fn tag_that_forces_a_call(&self, demands: &Demands) -> Option<Value> {
+        forcing::structural_tag(self.call_format?, demands.calls.as_ref()?, &self.special_tokens)
+    }
+
     fn call_format(&self) -> Result<&'static CallFormat, Error> {
         let why =
             "Tools are served only if vLLM has --enable-auto-tool-choice and a --tool-call-parser.";
@@ -235,6 +240,7 @@ impl Parsers {
         let begins_in = match (may_reason, is_open, has_grammar) {
             _ if is_in_content && has_grammar => return None,
             (true, true, _) => BeginsIn::OpenReasoning,
+            (true, false, true) if format.opening == Opening::Tag => BeginsIn::TagOrGrammar,
             (true, false, true) => BeginsIn::Reasoning,
             (true, false, false) => BeginsIn::Either,
             (false, _, true) if !may_spell_it => return None,
@@ -314,7 +320,7 @@ impl Plan {
         Some(json!({"chat_template_kwargs": {"baton_reasoning": {
             "end": end, "call_starts": call_starts, "call_end": call_end, "needs_answer": has_grammar,
             "is_free": is_free, "budget": self.thinking.as_ref().map(|it| it.budget),
-            "start": (begins_in == BeginsIn::Either).then_some(format.start),
+            "start": matches!(begins_in, BeginsIn::Either | BeginsIn::TagOrGrammar).then_some(format.start),
             "has_headers": format.opening == Opening::Header,
         }}}))
     }
@@ -335,7 +341,6 @@ mod tests {
 
     use super::super::allowed::CHAT;
     use super::super::fields::{Draft, Template};
-    use super::super::forcing::Forcing;
     use super::*;
 
     /// A token is a byte.
@@ -535,14 +540,27 @@ mod tests {
 
     #[test]
     fn a_call_is_forced_in_a_format_that_has_no_grammar() {
-        let start = |choice, is_tagged| {
-            let body = with_tools(json!({"tool_choice": choice}));
-            let setup = plan(json!({"tools": "gemma4"}), body, "", is_tagged).0;
-            let tag = Forcing::of(&Plan { setup, ..Plan::default() })?.structural_tag;
+        let start = |choice| {
+            let demands = demands(with_tools(json!({"tool_choice": choice})));
+            let tag =
+                known(json!({"tools": "gemma4"})).unwrap().tag_that_forces_a_call(&demands)?;
             Some(tag["format"]["elements"][2]["elements"][0]["value"].clone())
         };
-        assert_eq!(start("required", None), Some("<|tool_call>call:f{".into()));
-        assert_eq!([start("auto", None), start("required", Some(true))], [None, None]);
+        assert_eq!([start("required"), start("auto")], [Some("<|tool_call>call:f{".into()), None]);
+    }
+
+    #[test]
+    fn a_model_that_always_tags_its_reasoning_may_begin_with_its_format() {
+        let body = json!({"response_format": {"type": "json_object"}});
+        let setup = plan(json!({"reasoning": "minimax_m3"}), body, "", Some(false)).0;
+        let rules = Plan { setup: setup.clone(), ..Plan::default() }.reasoning_rules().unwrap();
+        assert_eq!(rules["chat_template_kwargs"]["baton_reasoning"]["start"], "<mm:think>");
+        for text in ["{}", "<mm:think>Hm</mm:think>{}", "</mm:think>{}"] {
+            let (mut parser, mut pieces) = (Parser::new(setup.clone()), Vec::new());
+            parser.push(text, &mut pieces).unwrap();
+            parser.finish(End::Stop, &mut pieces).unwrap();
+            assert_eq!(pieces.last(), Some(&Piece::Content("{}".into())), "{text}");
+        }
     }
 
     fn refusal(format: &str, body: Value, is_tagged: Option<bool>) -> String {

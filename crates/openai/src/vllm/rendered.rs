@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
-use super::forcing::Forcing;
 use super::plan::Plan;
 
 /// What is rendered crosses to decode in one frame, with the prompt.
@@ -64,11 +63,7 @@ impl<'a> Rendered<'a> {
             self.set("thinking_token_budget", &Value::Null);
         }
         let may_reason = self.reasoning_ended == Some(false);
-        if let Some(Forcing { structural_tag, reasoning_rules }) = Forcing::of(plan) {
-            let rules = reasoning_rules.map(|it| to_raw_value(&it).expect("it is JSON"));
-            (self.reasoning_ended, self.reasoning_parser_kwargs) = (Some(true), rules);
-            self.set("structured_outputs", &json!({"structural_tag": structural_tag.to_string()}));
-        } else if (may_reason && has_grammar)
+        if (may_reason && has_grammar)
             || (plan.thinking.is_some() && (may_reason || plan.setup.has_headers()))
         {
             let rules = plan.reasoning_rules().map(|it| to_raw_value(&it).expect("it is JSON"));
@@ -81,6 +76,12 @@ impl<'a> Rendered<'a> {
             // They have a client's variables, which must not pass for those rules.
             self.reasoning_parser_kwargs = None;
         }
+    }
+
+    /// For a request to which vLLM has given no grammar.
+    pub(super) fn set_structural_tag(&mut self, tag: &Value, params: &mut SamplingParams) {
+        self.set("structured_outputs", &json!({"structural_tag": tag.to_string()}));
+        params.structured_outputs = Some(Grammar { structural_tag: Some(IgnoredAny) });
     }
 
     fn set(&mut self, name: &str, value: &Value) {

@@ -39,7 +39,7 @@ impl Value {
     pub(crate) fn new(
         name: &str,
         depth: usize,
-        Allowed { types, listed, is_unknown }: Allowed,
+        Allowed { types, listed, is_unknown, .. }: Allowed,
         marked: Marked,
         notation: Notation,
     ) -> Self {

@@ -11,6 +11,9 @@ use crate::pieces::Error;
 struct Survey<'a> {
     is_done: HashMap<*const Value, bool>,
     inner: Vec<&'a Value>,
+    /// Those under a `then` or an `else`. A loop there does not keep other values from being checked.
+    conditional: Vec<&'a Value>,
+    allows_loops: bool,
 }
 
 impl Checker {
@@ -22,6 +25,10 @@ impl Checker {
         while let Some(schema) = survey.inner.pop() {
             walk.survey(schema, &mut survey)?;
         }
+        survey.allows_loops = true;
+        while let Some(schema) = survey.inner.pop().or_else(|| survey.conditional.pop()) {
+            walk.survey(schema, &mut survey)?;
+        }
         Ok(())
     }
 }
@@ -29,8 +36,8 @@ impl Checker {
 impl<'a> Walk<'a> {
     fn survey(&mut self, schema: &'a Value, survey: &mut Survey<'a>) -> Result<(), Stop> {
         match survey.is_done.insert(schema, true) {
-            Some(true) => return Ok(()),
-            Some(false) => return Err(Stop::Unreadable("a `$ref` that leads back to itself")),
+            Some(is_done) if is_done || survey.allows_loops => return Ok(()),
+            Some(_) => return Err(Stop::Unreadable("a `$ref` that leads back to itself")),
             None => survey.is_done.insert(schema, false),
         };
         let types = Types::named(&schema["type"]).unwrap_or(Types::ALL);
@@ -45,8 +52,9 @@ impl<'a> Walk<'a> {
                 "not" => parts.push(rule),
                 "if" => {
                     parts.push(rule);
-                    // A loop that only some values enter does not keep the others from being checked.
-                    survey.inner.extend(["then", "else"].iter().filter_map(|it| schema.get(it)));
+                    survey
+                        .conditional
+                        .extend(["then", "else"].iter().filter_map(|it| schema.get(it)));
                 }
                 "dependentSchemas" | "dependencies" if has_fields => {
                     parts.extend(rule.fields().map(|it| it.1))

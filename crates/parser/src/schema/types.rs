@@ -18,6 +18,8 @@ pub(crate) struct Allowed {
     pub(crate) listed: Vec<String>,
     /// It has a `type` that is not known, which may be any.
     pub(crate) is_unknown: bool,
+    /// A grammar then allows a string wherever the schema names no type.
+    is_strict: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +123,7 @@ impl Allowed {
         let name = argument.name;
         let mut allowed = Self::default();
         for tool in tools {
+            allowed.is_strict = tool.is_strict;
             let root = tool.schema()?;
             let mut walk = Walk::new(root, checker);
             let types = walk.types(root, Some(argument), &mut allowed)?;
@@ -140,6 +143,7 @@ impl Allowed {
     ) -> Result<Self, Error> {
         let mut allowed = Self::default();
         for tool in tools {
+            allowed.is_strict = tool.is_strict;
             let root = tool.schema()?;
             let (mut walk, mut schemas) = (Walk::new(root, checker), vec![root]);
             for step in path.clone() {
@@ -256,7 +260,9 @@ impl<'a> Walk<'a> {
         found: &mut Allowed,
     ) -> Result<Option<Types>, Error> {
         let dependent = ["dependentSchemas", "dependencies"].map(|it| schema[it].as_object());
-        let parts = ["then", "else"].into_iter().filter_map(|it| schema.get(it));
+        let is_unmet = self.is_ruled_out(&schema["if"], property)?;
+        let then = schema.get("then").filter(|_| !is_unmet);
+        let parts = then.into_iter().chain(schema.get("else"));
         let parts = parts.chain(dependent.into_iter().flatten().flat_map(|it| it.values()));
         let rest = schema.get("unevaluatedProperties").filter(|_| property.is_some());
         let mut types = None;
@@ -280,25 +286,43 @@ impl<'a> Walk<'a> {
                 return self.types(property, None, found);
             }
         }
-        self.types(&schema["additionalProperties"], None, found)
+        let mut of_values = None;
+        for object in schema.get("const").into_iter().chain(schema["enum"].items()) {
+            self.spend(1)?;
+            of_values = either(of_values, self.list(object.get(name), found)?);
+        }
+        Ok(of_values.or(self.types(&schema["additionalProperties"], None, found)?))
     }
 
-    fn own_types(&mut self, schema: &Value, found: &mut Allowed) -> Result<Option<Types>, Stop> {
-        let mut of_values = None;
-        for value in schema.get("const").into_iter().chain(schema["enum"].items()) {
+    /// Notes values that a schema lists, and returns their types.
+    fn list<'v>(
+        &mut self,
+        values: impl IntoIterator<Item = &'v Value>,
+        found: &mut Allowed,
+    ) -> Result<Option<Types>, Stop> {
+        let mut types = None;
+        for value in values {
             self.spend(1 + value.as_str().map_or(0, |it| it.len() / 16))?;
             found.listed.extend(value.as_str().map(str::to_owned));
             let kind =
                 if value.as_str().is_some() { Types::LISTED_STRING } else { Types::of(value) };
-            of_values = either(of_values, Some(kind));
+            types = either(types, Some(kind));
         }
-        let implied = [
-            ("properties", Types::OBJECT),
-            ("additionalProperties", Types::OBJECT),
-            ("items", Types::ARRAY),
-            ("prefixItems", Types::ARRAY),
-        ];
-        let implied = implied.iter().find(|it| schema.get(it.0).is_some()).map(|it| it.1);
+        Ok(types)
+    }
+
+    fn own_types(&mut self, schema: &Value, found: &mut Allowed) -> Result<Option<Types>, Stop> {
+        let listed = schema.get("const").into_iter().chain(schema["enum"].items());
+        let of_values = self.list(listed, found)?;
+        let has = |keywords: &[&str]| keywords.iter().any(|it| schema.get(it).is_some());
+        let is_map = found.is_strict && has(&["patternProperties", "propertyNames"]);
+        let implied = if is_map || has(&["properties", "additionalProperties"]) {
+            Some(Types::OBJECT)
+        } else {
+            has(&["items", "prefixItems"]).then_some(Types::ARRAY)
+        };
+        let implied =
+            implied.map(|it| if found.is_strict { it | Types::LISTED_STRING } else { it });
         let own = Types::named(&schema["type"]).or(implied);
         if own.or(of_values).is_none() && schema["type"] != Value::Null {
             found.is_unknown = true;

@@ -346,6 +346,25 @@ fn a_rule_that_cannot_be_read_is_refused_and_never_passes() {
     let schema =
         json!({"$defs": {"unused": unread}, "then": unread, "type": "null", "items": unread});
     assert!(tools(QWEN, schema, true).survey().is_ok());
+    let schema = json!({"if": {"required": ["rare"]}, "then": {"allOf": [{"$ref": "#/then"}]}});
+    assert!(tools(QWEN, schema, true).survey().is_ok());
+}
+
+#[test]
+fn a_strict_argument_is_read_with_a_type_that_its_schema_allows() {
+    let rule = |kind: &str, x| json!({"if": {"properties": {"kind": {"const": kind}}}, "then": {"properties": {"x": x}}});
+    let conditional = [rule("a", json!({"type": "array"})), rule("b", json!({"type": "object"}))];
+    for (schema, text, json) in [
+        (json!({"enum": [{"kind": "a", "x": 2}]}), "2", "2"),
+        (json!({"properties": {"x": {"additionalProperties": true}}}), "hi", r#""hi""#),
+        (json!({"properties": {"x": {"propertyNames": {}}}}), "{}", "{}"),
+        (json!({"allOf": conditional}), "[1]", "[1]"),
+    ] {
+        let call =
+            qwen(text).replace("<parameter=x>", "<parameter=kind>a</parameter><parameter=x>");
+        let setup = Setup { tools: Some(tools(QWEN, schema, true)), ..Setup::default() };
+        assert_eq!(read(setup, &call), format!(r#"[w {{"kind": "a", "x": {json}}}]"#));
+    }
 }
 
 #[test]
