@@ -241,7 +241,7 @@ fn requests_that_never_finish_arriving_hold_nobody_up() {
             .map(|start| [(); 20].map(|()| connect_and_send(&address, start.as_bytes())));
         gateway(fleet, 0).assert_answers(&Chat::new(2, 8));
         for socket in half_bodies {
-            assert!(read_until_closed(socket).starts_with("HTTP/1.1 400"));
+            assert!(read_until_closed(socket).starts_with("HTTP/1.1 408"));
         }
     });
 }
