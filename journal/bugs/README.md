@@ -515,6 +515,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
 - [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md), which is open
 - [Gateway: a resume got `busy` or `unavailable`](gateway-resume-got-busy-or-unavailable.md)
+- [ID table: a burst of resumes made a gateway lose a healthy table](id-table-burst-of-resumes-lost-a-healthy-table.md)
 - [Gateway: its own pause gave uploads a 400](gateway-pause-gave-uploads-a-400.md)
 - [Router: a stream that only one pool could hold failed when that worker restarted](router-stream-that-fits-one-pool-failed.md)
 - [A request that was paused for memory delivered uncommitted tokens](paused-request-delivers-uncommitted-tokens.md)

@@ -242,7 +242,7 @@ impl Gateway {
                     let is_whole = summary.finish.is_some()
                         && summary.length == request.length(&self.load.args);
                     match is_whole && !request.is_cancelled() {
-                        true => self.client.read(now, key, 0),
+                        true => self.client.read(now, key, 0, 0),
                         false => self.end_check(now, key, false),
                     }
                 }

@@ -47,5 +47,8 @@ const WINDOW: usize = 8192;
 /// Marks the number of a lookup that a slow open has made, which asks only whether its ID is cancelled.
 const OF_A_SLOW_OPEN: u64 = 1 << 63;
 
+/// The most bytes of one answer in a reply.
+const PIECE_BYTES_MAX: usize = 64 << 10;
+
 /// A replica answers at most so many reads in one call.
 const READS_PER_CALL_MAX: usize = 1024;

@@ -25,8 +25,6 @@ pub(super) struct Hold {
     pub(super) first_open: Option<u64>,
     /// The open that is under way.
     pub(super) wait: Option<WaitId>,
-    /// When it sent a read that has had no reply.
-    pub(super) read_at: Option<Duration>,
 }
 
 impl Hold {
@@ -41,7 +39,6 @@ impl Hold {
             is_withdrawn: false,
             first_open: None,
             wait: None,
-            read_at: None,
         }
     }
 

@@ -16,9 +16,6 @@ use super::waits::{Question, Wait};
 /// While the table is behind, so many of a tenant's new requests may wait for room. Their prefills begin meanwhile.
 const TURNS_PER_TENANT_MAX: usize = 4;
 
-/// A hold has one read on its way at a time, unless that has had no reply for this long.
-const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
-
 impl ShardClient {
     pub(super) fn open(&mut self, now: Duration, id: Id, opening: Opening) -> Result<(), Error> {
         self.open_after(now, id, opening, None)
@@ -119,6 +116,7 @@ impl ShardClient {
         let Some(hold) = self.holds.remove(&key) else { return false };
         hold.wait.into_iter().for_each(|it| _ = self.waits.remove(it));
         self.events.forget(key);
+        self.reads.end(key);
         let has_committed = self.runs.free_slot(hold.slot);
         if hold.first_open.is_some() {
             let is_kept = hold.answer.is_some() && (hold.was_admitted || has_committed);
@@ -146,13 +144,11 @@ impl ShardClient {
         }
     }
 
-    pub(super) fn read(&mut self, now: Duration, key: RequestKey, from: u32) {
-        if let Some(hold) = self.holds.get_mut(&key)
+    pub(super) fn read(&mut self, now: Duration, key: RequestKey, from: u32, bytes: usize) {
+        if let Some(hold) = self.holds.get(&key)
             && let Some(answer) = hold.answer.filter(|&it| it != AnswerNumber::default())
-            && hold.read_at.is_none_or(|at| now >= at + READ_AGAIN_AFTER)
         {
-            hold.read_at = Some(now);
-            self.reads.push(Read { key, answer, from });
+            self.reads.push(now, Read { key, answer, from }, bytes);
         }
     }
 
@@ -160,7 +156,7 @@ impl ShardClient {
         if let Some(hold) = self.holds.get_mut(&key).filter(|it| it.answer == Some(summary.answer))
             && let Some((tokens, logprobs)) = packed::unpack(&tokens).zip(packed::unpack(&logprobs))
         {
-            hold.read_at = None;
+            self.reads.end(key);
             // What it reads may be delivered, even if it is this hold's own and its commit went unheard.
             hold.was_admitted |= summary.length > 0 || summary.finish.is_some();
             let summary = Box::new(summary);

@@ -36,6 +36,7 @@ mod links;
 mod lookups;
 mod output;
 mod pauses;
+mod reads;
 mod runs;
 mod session;
 mod shard;
@@ -289,9 +290,9 @@ impl Client {
     }
 
     /// Asks for the ID's summary, and its tokens from that position on. [`Event::Read`] follows as a rule,
-    /// and otherwise the gateway should ask again.
-    pub fn read(&mut self, now: Duration, key: RequestKey, from: u32) {
-        self.shard_mut(key).read(now, key, from);
+    /// and otherwise the gateway should ask again. Those tokens take about `bytes`.
+    pub fn read(&mut self, now: Duration, key: RequestKey, from: u32, bytes: usize) {
+        self.shard_mut(key).read(now, key, from, bytes);
     }
 
     /// Tells the table, if that answers, that a client has been sent so many tokens of the answer with that name.

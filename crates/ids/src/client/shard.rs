@@ -1,13 +1,11 @@
 //! A gateway's side of one shard: its lease there, and what it sends and hears.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{
-    Call, Command, LeaseId, Lessee, Outcome, Proposal, Read, Renewal, Reply, Shard, Standing,
-    TableId,
+    Call, Command, LeaseId, Lessee, Outcome, Proposal, Renewal, Reply, Shard, Standing, TableId,
 };
 
 use super::answers::Answers;
@@ -21,6 +19,7 @@ use super::links::Links;
 use super::lookups::UnsentLookups;
 use super::output::{Error, Event, LeaseLoss};
 use super::pauses::Pauses;
+use super::reads::Reads;
 use super::runs::{Runs, Sent};
 use super::session::Session;
 use super::turns::Turns;
@@ -45,7 +44,7 @@ pub(super) struct ShardClient {
     pub(super) lease: Lease,
     pub(super) holds: BTreeMap<RequestKey, Hold>,
     pub(super) runs: Runs,
-    pub(super) reads: Vec<Read>,
+    pub(super) reads: Reads,
     pub(super) lookups: UnsentLookups,
     /// Their lookups go to every replica, since any one may be behind.
     pub(super) slow_opens: UnsentLookups,
@@ -82,7 +81,7 @@ impl ShardClient {
             lease: Lease::new(),
             holds: BTreeMap::new(),
             runs: Runs::new(shard.index),
-            reads: Vec::new(),
+            reads: Reads::default(),
             lookups: UnsentLookups::default(),
             slow_opens: UnsentLookups::default(),
             barred: Barred::default(),
@@ -269,7 +268,7 @@ impl ShardClient {
         if may_look_up {
             self.lookups.take().for_each(|it| self.links.send(route.ordinal, Call::LookUp(it)));
         }
-        for reads in mem::take(&mut self.reads).chunks(READS_PER_CALL_MAX) {
+        for reads in self.reads.take(now).chunks(READS_PER_CALL_MAX) {
             self.links.send(route.ordinal, Call::Read(table, reads.to_vec()));
         }
     }

@@ -19,7 +19,7 @@ use baton_protocol::table::{
 use self::load::Load;
 use self::queue::{Queue, end_of, skip_to};
 use crate::table::{Entry, Notice, Planted, Settings, Table, UnknownRules};
-use crate::{Forecasts, OF_A_SLOW_OPEN, READS_PER_CALL_MAX};
+use crate::{Forecasts, OF_A_SLOW_OPEN, PIECE_BYTES_MAX, READS_PER_CALL_MAX};
 
 /// After this long with no entry, a leader that is awake writes one, so that table time passes.
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(50);
@@ -30,8 +30,7 @@ const ELAPSED_MAX: Duration = Duration::from_millis(100);
 /// In a second, a replica passes on at most so many cancels to gateways that may not have their IDs.
 const GUESSES_PER_SECOND_MAX: usize = 50_000;
 
-/// The most bytes of one answer in a reply, and of all of them.
-const PIECE_BYTES_MAX: usize = 64 << 10;
+/// The most bytes of all the answers in a reply.
 const READ_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -26,7 +26,7 @@ impl Fleet {
         let mut all = (Vec::new(), Vec::new());
         loop {
             let now = self.now;
-            self.client(gateway).read(now, id("a").key, all.0.len() as u32);
+            self.client(gateway).read(now, id("a").key, all.0.len() as u32, 0);
             let Some(Event::Read { summary, from, tokens, logprobs, .. }) =
                 self.events_after(gateway, ms(0)).pop()
             else {
