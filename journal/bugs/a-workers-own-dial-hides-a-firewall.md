@@ -16,4 +16,4 @@ A sender of 0e5492c2 greets without terms, so a connection that ends before them
 
 **The tests.** `a_nic_that_only_its_own_worker_has_reached_is_dialled_by_the_next_to_come` and `a_nic_tells_its_own_workers_sender_from_another`. No test has a worker dial itself over RDMA.
 
-**Still open,** as a known issue: `a_connection_that_ends_before_its_terms_is_not_taken_for_anothers`.
+**Mended later.** A connection that ended before its terms counted as another worker's, for the sake of senders of 0e5492c2, which no node accepts any more. It now counts as nobody's. `a_connection_that_ends_before_its_terms_is_not_taken_for_anothers` was a known issue, and passes.

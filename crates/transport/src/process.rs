@@ -124,10 +124,11 @@ async fn serve_sender(
     let task = thread.spawn(async move {
         let receive = async {
             let mut connection = Connection { stream: TcpStream::from_std(stream?)?, session };
-            // A sender of 0e5492c2 that only greets hangs up without its terms.
             let agreed = terms.agree(&mut connection).await;
             let by = match agreed {
                 Ok(Some(pool)) if pool == own_pool => ReachedBy::ItsOwnWorker,
+                // Whoever hangs up before its terms may be this NIC's own worker.
+                Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
                 _ => ReachedBy::Another,
             };
             if inbound.is_none() {

@@ -444,20 +444,15 @@ async fn a_completion_that_has_waited_tells_when_it_happened() {
     with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
 }
 
-mod known_issues {
-    use super::*;
-
-    /// So does its own worker's, if its first transfer is cancelled at once.
-    #[tokio::test]
-    #[should_panic(expected = "Another")]
-    async fn a_connection_that_ends_before_its_terms_is_not_taken_for_anothers() {
-        let test = async |bench: &Bench| {
-            let purpose = Purpose::writes_to(&bench.address);
-            drop(net::dial(&bench.address, &Secret::new(""), purpose).await.unwrap());
-            let by = |it| if let Event::Reached { by } = it { Some(by) } else { None };
-            let reached = tokio::time::timeout(Duration::from_secs(10), bench.event(by)).await;
-            assert_ne!(reached.ok(), Some(ReachedBy::Another));
-        };
-        with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
-    }
+/// Its own worker's does, if its first transfer is cancelled at once.
+#[tokio::test]
+async fn a_connection_that_ends_before_its_terms_is_not_taken_for_anothers() {
+    let test = async |bench: &Bench| {
+        let purpose = Purpose::writes_to(&bench.address);
+        drop(net::dial(&bench.address, &Secret::new(""), purpose).await.unwrap());
+        let by = |it| if let Event::Reached { by } = it { Some(by) } else { None };
+        let reached = tokio::time::timeout(Duration::from_secs(10), bench.event(by)).await;
+        assert_ne!(reached.ok(), Some(ReachedBy::Another));
+    };
+    with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
 }
