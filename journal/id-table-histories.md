@@ -32,4 +32,5 @@ A majority of given-up disks that kept their proofs, and that hear none of the r
 ## The simulation
 
 `simulation/trusts.rs` has three disasters in a run. In each, a majority of the ordinals starts on any disk that it has ever had, or on none, and is trusted. Disks and backups of every history then return, with and without their proofs, beside restarts and power cuts. The judge demands Raft's promises of the last history, and that every replica ends in it.
+Of 600 further seeds, 597 passed. In the other three the simulated operator trusted replicas that all were empty, which the real command refuses, and so now does the simulation.
 The model of rejoining was never part of this repository, so trusts are checked only by this simulation.

@@ -16,4 +16,4 @@
 
 **Cost.** One pass over each message's entries.
 
-**Tests.** `no_raft_message_makes_a_replica_panic` and `a_replica_that_cannot_apply_an_entry_stays_up_with_no_vote_and_says_why`, which both failed before. `no_entry_makes_the_table_panic_or_leak_its_room` now also draws rules, orders, and batches that end a lease between two commands. It has found nothing.
+**Tests.** `no_raft_message_makes_a_replica_panic` and `a_replica_that_cannot_apply_an_entry_stays_up_with_no_vote_and_says_why`, which both failed before. The first has since passed 20,000 further seeds. `no_entry_makes_the_table_panic_or_leak_its_room` now also draws rules, orders, and batches that end a lease between two commands. It has found nothing.

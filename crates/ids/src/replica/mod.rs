@@ -219,7 +219,6 @@ impl Replica {
             member.consensus.note_not_leading(from);
         }
         self.peers.hear(from, history, hello);
-        self.service.set_rules(self.peers.common_rules(), self.peers.has_heard_all());
         if let Some(history) = history {
             self.give_way_to(history);
         }
@@ -436,6 +435,8 @@ impl Replica {
         let Some(member) = self.member.as_mut().filter(|_| now >= self.propose_at) else {
             return false;
         };
+        let (rules, known_to_all) = (self.peers.common_rules(), self.peers.has_heard_all());
+        self.service.set_rules(rules, known_to_all, &member.table);
         let interval =
             self.service.load.gathering_time().max(member.sync_time() / ENTRIES_PER_SYNC_MAX);
         // A leader with nothing in flight could never commit again.

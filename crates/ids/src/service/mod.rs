@@ -43,8 +43,6 @@ pub enum Output {
 #[derive(Clone, Debug)]
 pub struct Service {
     settings: Settings,
-    /// Those of the last entry that it has applied.
-    applied_rules: u32,
     /// How large a table the disks can hold.
     disk_room_bytes: Option<u64>,
     standing: Option<Standing>,
@@ -83,7 +81,6 @@ impl Service {
     pub fn new(settings: Settings) -> Self {
         Self {
             settings,
-            applied_rules: crate::table::FIRST_RULES,
             disk_room_bytes: None,
             standing: None,
             lead: None,
@@ -99,9 +96,9 @@ impl Service {
     }
 
     /// Sets the rules that its entries will name. A replica that has not been heard from may be of an
-    /// earlier release, so they rise only if they are `known_to_all`.
-    pub fn set_rules(&mut self, rules: u32, known_to_all: bool) {
-        self.settings.rules = if known_to_all { rules } else { rules.min(self.applied_rules) };
+    /// earlier release, so they rise above the table's only if they are `known_to_all`.
+    pub fn set_rules(&mut self, rules: u32, known_to_all: bool, table: &Table) {
+        self.settings.rules = if known_to_all { rules } else { rules.min(table.rules()) };
     }
 
     /// Makes that mistake in every entry that it applies from now on.
@@ -299,7 +296,6 @@ impl Service {
             let own = lead.unapplied.pop_front_if(|it| it.1 == entry.elapsed);
             commit_time = own.map_or(Duration::ZERO, |(at, _)| self.now.saturating_sub(at));
         }
-        self.applied_rules = entry.settings.rules;
         let mut notices = Vec::new();
         table.planted = self.planted;
         table.apply(entry, &mut notices)?;

@@ -49,8 +49,9 @@ pub(crate) use self::ages::age;
 use self::answer::{Answer, TOKEN_BYTES};
 use self::copy::View;
 pub use self::copy::{Chunk, Cursor};
+use self::entry::FIRST_RULES;
+pub(crate) use self::entry::RULES;
 pub use self::entry::{Entry, Settings, UnknownRules};
-pub(crate) use self::entry::{FIRST_RULES, RULES};
 use self::lease::Lease;
 use self::record::Record;
 use self::records::Records;
@@ -226,6 +227,12 @@ impl Table {
     /// As of the last entry that it has applied.
     pub fn time(&self) -> TableTime {
         TableTime { table: self.id, time: self.head.now }
+    }
+
+    /// Those of the last entry that it has applied, which may be in its snapshot.
+    pub(crate) fn rules(&self) -> u32 {
+        let has_entries = self.head.confirms_cancels_at.is_some();
+        if has_entries { self.head.settings.rules } else { FIRST_RULES }
     }
 
     /// The room that is taken or reserved. A snapshot is smaller.

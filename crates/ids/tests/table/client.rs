@@ -284,12 +284,22 @@ fn a_leader_that_has_not_heard_from_every_replica_does_not_raise_the_rules() {
     let later = Settings { rules: settings.rules + 1, ..settings };
     let mut service = Service::new(later);
     let entry = Entry { elapsed: ms(0), settings, proposals: Vec::new() };
-    service.apply(&mut Table::new(LEADING.table), entry).unwrap();
+    let mut table = Table::new(LEADING.table);
+    service.apply(&mut table, entry).unwrap();
     service.set_standing(ms(0), Some(LEADING));
-    service.set_rules(later.rules, false);
+    service.set_rules(later.rules, false, &table);
     assert_eq!(service.propose(seconds(1)).unwrap().settings, settings);
-    service.set_rules(later.rules, true);
+    service.set_rules(later.rules, true, &table);
     assert_eq!(service.propose(seconds(2)).unwrap().settings, later);
+}
+
+#[test]
+fn a_leader_that_starts_from_a_snapshot_keeps_the_rules_of_that() {
+    let (fleet, settings) = (Fleet::new(3), Settings::with_lease(LEASE));
+    let mut service = Service::new(settings);
+    service.set_standing(ms(0), Some(LEADING));
+    service.set_rules(settings.rules, false, fleet.table());
+    assert_eq!(service.propose(seconds(1)).unwrap().settings, settings);
 }
 
 /// It has just been upgraded, and a replica that is down may not have been.
@@ -299,6 +309,6 @@ fn nor_does_one_that_has_yet_to_apply_an_entry() {
     let mut service = Service::new(settings);
     service.set_disk_room(u64::MAX);
     service.set_standing(ms(0), Some(LEADING));
-    service.set_rules(settings.rules, false);
+    service.set_rules(settings.rules, false, &Table::new(LEADING.table));
     assert_eq!(service.propose(seconds(1)).unwrap().settings, Settings { rules: 1, ..settings });
 }

@@ -3,9 +3,10 @@
 use baton_protocol::table::{Shard, TableId};
 
 use super::judge::Judge;
-use super::{Conditions, NEVER, TABLE, World};
+use super::{Conditions, NEVER, TABLE, World, ms};
 use crate::disk::Refusal;
 use crate::replica::Settings;
+use crate::table::RULES;
 
 impl World {
     #[track_caller]
@@ -203,4 +204,23 @@ fn late_messages_of_a_dead_process_do_not_disturb_its_successor() {
         world.release();
         world.step();
     }
+}
+
+/// Its log has no entry after its snapshot, and a replica that it cannot hear might know only earlier rules.
+#[test]
+fn replicas_that_restart_from_snapshots_beside_a_lost_one_keep_the_tables_rules() {
+    let mut conditions = Conditions::of(3);
+    conditions.settings.purge_within = ms(1_000);
+    let mut world = World::new(conditions, 0);
+    world.run(500);
+    world.kill(2, NEVER);
+    world.run(500);
+    let [leader] = world.leader_first();
+    world.isolate(leader);
+    world.run(3_000);
+    (0..2).for_each(|it| _ = world.kill(it, 0));
+    world.cuts.clear();
+    world.run(1_000);
+    assert!(world.commits_within(100));
+    assert!(world.running().all(|it| it.table().is_some_and(|it| it.rules() == RULES)));
 }

@@ -202,7 +202,8 @@ fn a_directive_for_a_stand_in_is_void_for_the_disk_that_it_replaced() {
 }
 
 /// One disaster: a majority of the ordinals starts, each on any disk that it has ever had, or on none.
-fn lose_and_trust(world: &mut World, shelves: &mut [Vec<MemoryDisk>]) {
+/// False if none of those has a table, which `baton ids trust` refuses.
+fn lose_and_trust(world: &mut World, shelves: &mut [Vec<MemoryDisk>]) -> bool {
     let mut ordinals = Vec::from_iter(world.ordinals());
     ordinals.shuffle(&mut world.random);
     let minority = ordinals.len() / 2;
@@ -237,8 +238,12 @@ fn lose_and_trust(world: &mut World, shelves: &mut [Vec<MemoryDisk>]) {
         shelves[outdated].push(world.replace(outdated));
         world.run(500);
     }
+    if world.running().all(|it| it.table().is_none()) {
+        return false;
+    }
     world.trust_at_a_loss();
     assert!(world.commits_within(3_000));
+    true
 }
 
 fn take_from_shelf(world: &mut World, ordinal: usize, shelf: &mut Vec<MemoryDisk>) {
@@ -276,7 +281,9 @@ fn no_commit_after_a_trust_is_undone_by_any_disks_that_return() {
         let mut shelves = vec![Vec::new(); world.machines.len()];
         world.is_rough = world.one_in(2);
         for _ in 0..3 {
-            lose_and_trust(&mut world, &mut shelves);
+            if !lose_and_trust(&mut world, &mut shelves) {
+                return;
+            }
             let_disks_return(&mut world, &mut shelves);
         }
     };
