@@ -538,3 +538,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A refused body erased its ID's kept answer, which then got `expired`](refused-body-erased-a-kept-answer.md)
 - [A finished answer got `model_not_found` once its adapter was unloaded](kept-answer-got-404-without-its-adapter.md)
 - [ID table: its rules fell to 1 after a restart beside a lost replica](id-table-rules-fell-to-1-after-a-restart.md)
+- [Parser: a stop token in reasoning delivered a drafted call, and showed hidden reasoning](a-stop-token-delivered-a-draft.md)

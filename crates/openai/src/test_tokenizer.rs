@@ -25,11 +25,11 @@ impl TextEncoder for Pieces {
 
 impl Vocabulary for Pieces {
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
-        bytes.extend_from_slice(&self.0[token.0 as usize]);
+        bytes.extend(self.0.get(token.0 as usize).into_iter().flatten());
     }
 
     /// As in Llama 2's, which has tokens of their own for letters and a space.
     fn is_byte_token(&self, token: TokenId) -> bool {
-        matches!(self.0[token.0 as usize][..], [b'\n' | 0x80..])
+        self.0.get(token.0 as usize).is_some_and(|it| matches!(it[..], [b'\n' | 0x80..]))
     }
 }

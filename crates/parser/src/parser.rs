@@ -112,6 +112,13 @@ impl Setup {
         self.reasoning.is_some_and(|it| matches!(it.format.opening, Opening::Header))
     }
 
+    /// Whether the tags of its reasoning or its calls have that text.
+    pub fn is_markup(&self, text: &str) -> bool {
+        let mut tags = self.reasoning.iter().flat_map(|it| [it.format.start, it.format.end]);
+        tags.any(|it| it.contains(text))
+            || self.tools.as_ref().is_some_and(|it| it.format.uses(text))
+    }
+
     /// Whether a call can take the place of a grammar that never began.
     pub fn may_call_before_its_grammar(&self) -> bool {
         self.has_grammar && self.leeway() != Leeway::Nothing
@@ -249,20 +256,25 @@ impl Parser {
 
     /// Adds the last pieces.
     pub fn finish(&mut self, end: End, pieces: &mut Vec<Piece>) -> Result<(), Error> {
-        self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
+        let cut = if let End::StopToken(it) = end { End::StopString(it) } else { end };
+        self.keeping_content(pieces, |parser, pieces| parser.read_end(cut, pieces))?;
         let has_call = self.body.as_ref().is_some_and(Body::has_call)
             || matches!(&self.phase, Phase::Harmony(it) if it.calls > 0);
         let is_unfinished = self.has_grammar && matches!(self.phase, Phase::Reasoning);
         match (&self.constraint, end) {
             (_, End::Length) => Ok(()),
-            (_, End::Stop) if is_unfinished => Err(Error::new("it ends in its reasoning")),
-            (_, End::Stop) if self.owes_a_call && !has_call => {
+            (_, End::Stop | End::StopToken(_)) if is_unfinished => {
+                Err(Error::new("it ends in its reasoning"))
+            }
+            (_, End::Stop | End::StopToken(_)) if self.owes_a_call && !has_call => {
                 Err(Error::new("it has no call, though `tool_choice` demands one"))
             }
             // If that grammar never began, the body has judged what came in its place.
-            (None, _) | (Some((Constraint::Grammar, _)), End::Stop) => Ok(()),
+            (None, _) | (Some((Constraint::Grammar, _)), End::Stop | End::StopToken(_)) => Ok(()),
             (Some((_, content)), _) if has_call && content.is_empty() => Ok(()),
-            (Some((constraint, content)), End::Stop) => constraint.check(content),
+            (Some((constraint, content)), End::Stop | End::StopToken(_)) => {
+                constraint.check(content)
+            }
             // The engine knows nothing of `stop`, so it has not seen to what is left.
             (Some((constraint, content)), End::StopString(_)) => {
                 constraint.check(content).map_err(|why| why.after("`stop` has ended it, and "))
@@ -299,15 +311,11 @@ impl Parser {
             return harmony.end_message(end, self.position, pieces);
         }
         if let Phase::Draft(draft) = &mut self.phase {
-            let is_secret = self.is_reasoning_secret && !draft.follows_reasoning;
-            match end {
-                End::Length if draft.follows_reasoning || is_secret => self.end_reasoning(pieces),
-                End::StopString(_) if is_secret => self.end_reasoning(pieces),
-                _ => {
-                    let draft = mem::take(draft);
-                    return self.finish_draft(&draft, end, pieces);
-                }
+            if end == End::Stop || !(draft.follows_reasoning || self.is_reasoning_secret) {
+                let draft = mem::take(draft);
+                return self.finish_draft(&draft, end, pieces);
             }
+            self.end_reasoning(pieces);
         }
         let at = self.position - self.unread.len();
         let unread = Text { rest: &self.unread, at, is_all: true };
@@ -333,16 +341,10 @@ impl Parser {
         self.rereading.push(start + read, draft.text.len() - read);
         self.push(&draft.text[read..], &mut found)?;
         self.read_end(end, &mut Pieces(&mut found))?;
-        // A model that had begun to reason, or wrote on after a call, may still have been reasoning when it was stopped.
-        let mut after_call =
-            found.iter().skip_while(|it| !matches!(it, Piece::CallEnd | Piece::BrokenCall(_)));
-        if matches!(end, End::StopString(_))
-            && after_call.any(|it| draft.follows_reasoning || matches!(it, Piece::Content(_)))
+        // A model that wrote on after a call may still have been reasoning when it was stopped.
+        let mut after_call = found.iter().skip_while(|it| **it != Piece::CallEnd);
+        if matches!(end, End::StopString(_)) && after_call.any(|it| matches!(it, Piece::Content(_)))
         {
-            if draft.follows_reasoning {
-                pieces.push(Piece::Reasoning(draft.text.clone()));
-                return Ok(());
-            }
             self.position = start + draft.text.len();
             return self.finish_draft(draft, End::Length, pieces);
         }

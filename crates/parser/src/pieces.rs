@@ -30,6 +30,8 @@ pub enum End<'a> {
     Stop,
     /// It wrote this one of its client's stop strings.
     StopString(&'a str),
+    /// It wrote this one of its client's stop tokens, which is not the end of its turn.
+    StopToken(&'a str),
     /// It was cut off at its limit. Text whose meaning is still open then comes as content.
     Length,
 }

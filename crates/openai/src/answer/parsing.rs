@@ -54,6 +54,7 @@ pub(super) struct Parsing {
     writer: Box<dyn MessageWriter>,
     calls: usize,
     tokens_read: u32,
+    last_token: Option<TokenId>,
     reasoning_tokens: u32,
     /// The tokens that the client has had, but for those that have been read again.
     skipped: std::vec::IntoIter<TokenId>,
@@ -98,6 +99,7 @@ impl Parsing {
             writer,
             calls: 0,
             tokens_read: 0,
+            last_token: None,
             reasoning_tokens: 0,
             skipped: Vec::new().into_iter(),
             events: 0,
@@ -200,7 +202,7 @@ impl Parsing {
                 break;
             };
             self.events = 0;
-            self.tokens_read += 1;
+            (self.tokens_read, self.last_token) = (self.tokens_read + 1, Some(token));
             if let Some(thinking) = &mut self.thinking {
                 thinking.count(token, &*output.model.vocabulary, &self.marks);
             }
@@ -216,7 +218,12 @@ impl Parsing {
         choices: &mut Choices,
         output: &mut Output,
     ) -> Result<(), Error> {
-        self.parse(&[], Some(end_of(ending)), choices, output)?;
+        let cut = self.marks.cuts.iter().find(|it| Some(it.0) == self.last_token).cloned();
+        let end = match (end_of(ending), &cut) {
+            (End::Stop, Some((_, text))) => End::StopToken(text),
+            (end, _) => end,
+        };
+        self.parse(&[], Some(end), choices, output)?;
         self.has_finished = true;
         let mut events = self.events(choices, output);
         self.writer.ending(ending, &mut events);

@@ -102,19 +102,21 @@ impl Case {
         let logprobs =
             |top| WantedLogprobs { per_token: 2, top, special_tokens: Arc::clone(&special_tokens) };
         let setup = Setup { reasoning, tools, ..Setup::default() };
-        Plan {
+        let mut plan = Plan {
             setup: if self.is_all_content { Setup::default() } else { setup },
             choices: 1,
             logprobs: self.top_logprobs.map(logprobs),
-            marks: Marks { special_tokens, reasoning_end: Some(TokenId(0)) },
+            marks: Marks { special_tokens, reasoning_end: Some(TokenId(0)), ..Marks::default() },
             hides_reasoning: self.hides_reasoning,
             thinking: None,
-        }
+        };
+        plan.stop_at(&self.extras.stop_tokens, &Pieces(self.vocabulary.clone()));
+        plan
     }
 
     fn stop_string(&self) -> Option<Box<str>> {
-        let text =
-            Vec::from_iter(self.log.iter().flat_map(|it| self.vocabulary[it.0 as usize].clone()));
+        let texts = self.log.iter().filter_map(|it| self.vocabulary.get(it.0 as usize));
+        let text = Vec::from_iter(texts.flatten().copied());
         self.stop.iter().find(|it| text.ends_with(it.as_bytes())).map(|it| it.as_str().into())
     }
 
@@ -306,6 +308,19 @@ fn a_stop_string_does_not_make_a_call_of_a_draft() {
     assert_eq!(arguments(format!("Hm{CALL}No. Stop")), (String::new(), format!("Hm{CALL}No. ")));
     assert_eq!(arguments(format!("Hm{CALL}\nStop")), (String::new(), format!("Hm{CALL}\n")));
     assert_eq!(arguments(format!("Hm{CALL}Done.")), (ARGUMENTS.into(), "Hm".into()));
+}
+
+#[test]
+fn a_stop_token_does_not_make_a_call_of_a_draft_unless_it_is_an_end_of_the_turn() {
+    for (last, arguments) in [("!", ""), ("</think>", ""), ("<|end|>", ARGUMENTS)] {
+        let mut case = Case::new(&format!("Hm{CALL} No{last}"), &[1]);
+        let token = case.log.pop().unwrap();
+        case.log.push(token.as_stop());
+        (case.extras.stop_tokens, case.hides_reasoning) = (vec![token], true);
+        let events = case.events(None, 1);
+        assert_eq!(joined(&events, "tool_calls/0/function/arguments"), arguments, "{last}");
+        assert_eq!(joined(&events, "content").is_empty(), arguments.is_empty());
+    }
 }
 
 #[test]

@@ -74,6 +74,8 @@ impl Vllm {
             ),
         ])?;
 
+        plan.stop_at(&draft.shown.extras.stop_tokens, &**self);
+
         // No token is shown that would break the answer's format.
         let has_special_tokens = draft.shown.has_special_tokens && !plan.setup.has_headers();
         let is_free = params.structured_outputs.is_none() && plan.setup.tools.is_none();

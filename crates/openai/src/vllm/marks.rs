@@ -10,6 +10,8 @@ use baton_protocol::{TokenId, Vocabulary};
 pub(crate) struct Marks {
     pub(crate) special_tokens: Arc<BTreeMap<u32, String>>,
     pub(crate) reasoning_end: Option<TokenId>,
+    /// Those of the client's `stop_token_ids` that are text or markup, and so may cut a turn short. Each has its text.
+    pub(crate) cuts: Vec<(TokenId, String)>,
 }
 
 pub(crate) enum Mark<'a> {

@@ -188,6 +188,7 @@ impl Parsers {
             reasoning_end: self
                 .reasoning_end
                 .filter(|_| reasoning.is_some_and(|it| it.ends_at_token)),
+            cuts: Vec::new(),
         };
         let (Samples { choices, logprobs }, hides_reasoning) =
             (demands.samples, demands.hides_reasoning);
@@ -297,6 +298,18 @@ impl Plan {
     /// The answer is one text, which needs no parser while it is written.
     pub(super) fn is_plain(&self) -> bool {
         self.setup.is_all_content() && self.choices == 1 && self.logprobs.is_none()
+    }
+
+    /// Notes which of its client's stop tokens are not just another end of the model's turn.
+    pub(crate) fn stop_at(&mut self, tokens: &[TokenId], vocabulary: &dyn Vocabulary) {
+        let Self { setup, marks, .. } = self;
+        for &token in tokens {
+            let name = marks.special_tokens.get(&token.0);
+            if name.is_none_or(|it| !setup.has_headers() && setup.is_markup(it)) {
+                let text = text_of(vocabulary, &marks.special_tokens, &[token]);
+                marks.cuts.push((token.as_stop(), String::from_utf8_lossy(&text).into()));
+            }
+        }
     }
 
     pub(crate) fn bytes_held(&self) -> usize {

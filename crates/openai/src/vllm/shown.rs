@@ -21,7 +21,7 @@ const SCORES: &str = "prompt_logprobs";
 
 pub(super) struct Shown {
     /// All but what depends on a prompt.
-    extras: Extras,
+    pub(super) extras: Extras,
     /// The text that each prompt's answers begin with. `None` stands for that of its tokens.
     echoes: Vec<Option<String>>,
     has_prompt_text: bool,

@@ -600,11 +600,26 @@ fn hidden_reasoning_that_is_cut_off_is_no_content() {
 fn hidden_reasoning_with_no_tag_that_is_cut_off_is_no_content() {
     let setup = Setup { is_reasoning_secret: true, ..Setup::default() };
     let setup = reasoning(BeginsIn::Either, setup);
-    for (end, shown) in
-        [(End::Length, "(Hmm)"), (End::StopString("b"), "(Hmm)"), (End::Stop, "Hmm")]
-    {
+    for (end, shown) in [
+        (End::Length, "(Hmm)"),
+        (End::StopString("b"), "(Hmm)"),
+        (End::StopToken("b"), "(Hmm)"),
+        (End::Stop, "Hmm"),
+    ] {
         let (pieces, result) = parse(setup.clone(), "Hmm", end);
         assert_eq!(show(&pieces, &result), shown);
+    }
+}
+
+#[test]
+fn reasoning_that_is_cut_off_stays_reasoning_whatever_it_has_drafted() {
+    for draft in [hermes("{}"), hermes("{"), "<tool_call>{...}</tool_call>".into()] {
+        for end in [End::StopString("b"), End::StopToken("b"), End::Length] {
+            let text = format!("a{draft} so");
+            let (pieces, result) =
+                parse(reasoning(BeginsIn::Reasoning, calling("hermes")), &text, end);
+            assert_eq!(show(&pieces, &result), format!("({text})"));
+        }
     }
 }
 
