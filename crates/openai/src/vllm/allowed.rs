@@ -429,7 +429,7 @@ const CHOSEN_TOOL: Kind =
 #[rustfmt::skip]
 const ALLOWED_TOOLS: Kind = (&["allowed_tools"], Object(&[TYPE, &[
     ("mode", Must(Word(&["auto", "required"]))),
-    ("tools", Must(List(ANY, &Object(&[&[("name", May(Text)), ("namespace", May(Text))]])))),
+    ("tools", Must(List(ANY, &Object(&[&[("type", May(Text)), ("name", May(Text)), ("namespace", May(Text))]])))),
 ]]));
 
 const NAME: &[Field] = &[("name", Must(Text))];

@@ -128,6 +128,7 @@ fn every_kind_of_a_responses_tool_is_a_function_or_is_left_out() {
             "patch n__g",
             json!("required"),
         ),
+        (allowing("auto", json!([function("f"), function("n")])), "f", json!("auto")),
         (allowing("auto", json!([{"type": "namespace", "name": "n"}])), "n__f n__g", json!("auto")),
     ] {
         let chat =

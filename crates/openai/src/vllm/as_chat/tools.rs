@@ -1,6 +1,6 @@
 //! A response's tools as a chat's, which are all functions. A model sees each as it would in plain vLLM.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_parser::ToolKind;
 use serde::Deserialize;
@@ -36,22 +36,25 @@ pub(super) fn rewrite(body: &mut Body) -> Result<()> {
         Some(word) if is_string(&word) => body.put("tool_choice", &word),
         Some(choice) => match read::<Entry>(&choice)? {
             Entry { r#type, mode, tools, .. } if r#type == "allowed_tools" => {
-                let entries = tools.iter().map(|it| read::<Entry>(it));
+                let (mut namespaces, mut names) = (BTreeSet::new(), BTreeSet::new());
+                for entry in &tools {
+                    let Entry { r#type, name, namespace, .. } = read(entry)?;
+                    let set = if r#type == "namespace" { &mut namespaces } else { &mut names };
+                    set.insert(flat_name(namespace.as_deref(), &name));
+                }
+                let (short_names, kinds) = (short_names(body), &body.given.kinds);
                 let allowed =
-                    entries.map(|it| it.map(|it| flat_name(it.namespace.as_deref(), &it.name)));
-                let allowed: BTreeSet<_> = allowed.collect::<Result<_>>()?;
-                let kinds = &body.given.kinds;
+                    BTreeSet::from_iter(names.iter().map(|it| resolved(it, &short_names)));
                 functions.retain(|Function { name, .. }| {
-                    let kind = &kinds[name];
-                    let names =
-                        [&**name, kind.own_name(name)].into_iter().chain(kind.namespace.as_deref());
-                    names.into_iter().any(|it| allowed.contains(it))
+                    allowed.contains(&**name)
+                        || kinds[name].namespace.as_ref().is_some_and(|it| namespaces.contains(it))
                 });
                 body.given.are_only_allowed = true;
                 body.put("tool_choice", &mode);
             }
             Entry { name, namespace, .. } => {
-                let name = resolved(flat_name(namespace.as_deref(), &name), body);
+                let name = resolved(&flat_name(namespace.as_deref(), &name), &short_names(body))
+                    .to_owned();
                 body.put_named_choice(&name);
             }
         },
@@ -91,12 +94,18 @@ pub(super) fn flat_name(namespace: Option<&str>, name: &str) -> String {
     namespace.map_or(name.into(), |it| format!("{it}__{name}"))
 }
 
-/// A tool may be named without its namespace, if no other has that name.
-fn resolved(name: String, body: &Body) -> String {
-    let kinds = &body.given.kinds;
-    let mut namesakes = kinds.iter().filter(|it| it.1.own_name(it.0) == name).map(|it| it.0);
-    match (namesakes.next(), namesakes.next()) {
-        (Some(flat), None) if !kinds.contains_key(&name) => flat.clone(),
-        _ => name,
+/// Each name that a tool has within its namespace, with its flat name if no other tool has that name.
+fn short_names(body: &Body) -> BTreeMap<&str, Option<&str>> {
+    let (kinds, mut names) = (&body.given.kinds, BTreeMap::new());
+    for (flat, kind) in kinds {
+        let name = kind.own_name(flat);
+        let only = (!kinds.contains_key(name)).then_some(&**flat);
+        names.entry(name).and_modify(|it| *it = None).or_insert(only);
     }
+    names
+}
+
+/// A tool may be named without its namespace, if no other has that name.
+fn resolved<'a>(name: &'a str, short_names: &BTreeMap<&str, Option<&'a str>>) -> &'a str {
+    short_names.get(name).copied().flatten().unwrap_or(name)
 }
