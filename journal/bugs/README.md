@@ -539,3 +539,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A finished answer got `model_not_found` once its adapter was unloaded](kept-answer-got-404-without-its-adapter.md)
 - [ID table: its rules fell to 1 after a restart beside a lost replica](id-table-rules-fell-to-1-after-a-restart.md)
 - [Parser: a stop token in reasoning delivered a drafted call, and showed hidden reasoning](a-stop-token-delivered-a-draft.md)
+- [Responses: `allowed_tools` let a namesake in a namespace be called](allowed-tools-allowed-a-namesake.md)
+- [Messages and Responses: a later system message was dropped, or got 400](a-later-system-message-was-dropped.md)

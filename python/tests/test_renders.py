@@ -80,12 +80,22 @@ def refusal(trier: Trier, parameters: Json, choice: Any = "auto", **fields: Any)
     return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
 
 
-def test_a_template_that_refuses_a_later_system_message_is_known_to() -> None:
+def test_a_template_that_refuses_or_drops_a_later_system_message_is_known_to() -> None:
     tokenizer = AutoTokenizer.from_pretrained(MODEL)
     strict = (
         "{% for it in messages[1:] if it.role == 'system' %}{{ raise_exception('No') }}{% endfor %}"
     )
-    assert _needs_system_first(tokenizer, [tokenizer.chat_template, strict])
+    dropping = "{% for it in messages if it.role != 'system' %}{{ it.content }}{% endfor %}"
+    after = (
+        "{% for it in messages %}{{ it.content }}{% if it.role == 'system' and not loop.first "
+        "and loop.previtem.role == 'ROLE' %}{{ raise_exception('No') }}{% endif %}{% endfor %}"
+    )
+    for template in (
+        "a" + strict,
+        dropping,
+        *(after.replace("ROLE", it) for it in ("assistant", "tool")),
+    ):
+        assert _needs_system_first(tokenizer, [tokenizer.chat_template, template])
     assert not _needs_system_first(tokenizer, [tokenizer.chat_template, None])
 
 
