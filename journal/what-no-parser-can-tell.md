@@ -1,7 +1,7 @@
 # Four known issues that no parser can fix
 
 They were listed as open bugs. Each was read again for a fix, and is now a documented rule. `a_text_that_two_answers_share_is_read_as_documented` and `a_stop_string_fails_an_answer_that_nothing_can_vouch_for` held them.
-The last has [since become no error](mistakes-and-families.md).
+The last has [since become no error](mistakes-and-families.md). The others were later [fixed, or listed as bugs again](bugs/quoted-markup-was-taken-for-real.md).
 
 | The text | Its two meanings | Options |
 |---|---|---|

@@ -541,3 +541,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Parser: a stop token in reasoning delivered a drafted call, and showed hidden reasoning](a-stop-token-delivered-a-draft.md)
 - [Responses: `allowed_tools` let a namesake in a namespace be called](allowed-tools-allowed-a-namesake.md)
 - [Messages and Responses: a later system message was dropped, or got 400](a-later-system-message-was-dropped.md)
+- [Parser: quoted markup was taken for real, and a cut call came as raw markup](quoted-markup-was-taken-for-real.md)

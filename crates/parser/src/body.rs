@@ -12,6 +12,7 @@
 //! Nothing after a mistake is parsed, since it may be quoted in a value. It comes as it was written: as
 //! the arguments of the call that has started, or else as content.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use serde::Deserialize;
@@ -58,6 +59,12 @@ pub(crate) struct Body {
     has_content: bool,
     /// It has either calls or content, so its content may quote an opener.
     is_exclusive: bool,
+    /// Where the answer has an opener's token.
+    pub(crate) opener_tokens_at: BTreeSet<usize>,
+    /// It has spelled an opener that has a token, so any other opener that is no token may be part of a quotation.
+    has_quoted: bool,
+    /// The answer was cut off in text that may be reasoning, so any call may be a draft.
+    may_be_draft: bool,
     checker: Checker,
 }
 
@@ -133,6 +140,19 @@ impl Body {
             leeway,
             has_text: false,
             has_content: false,
+            opener_tokens_at: BTreeSet::new(),
+            has_quoted: false,
+            may_be_draft: false,
+        }
+    }
+
+    /// Begins again, and takes its first call for a broken one, which no client runs.
+    pub(crate) fn for_a_draft(self) -> Self {
+        let Self { tools, is_exclusive, opener_tokens_at, .. } = self;
+        Self {
+            opener_tokens_at,
+            may_be_draft: true,
+            ..Self::new(Leeway::Anything, tools, is_exclusive)
         }
     }
 
@@ -176,7 +196,7 @@ impl Body {
     /// Stops parsing at that place in the answer, unless a schema or a grammar would be broken.
     fn give_up(&mut self, why: Error, at: usize, pieces: &mut Pieces) -> Result<(), Error> {
         let Some(start) = self.unnamed_at else {
-            if self.tools.is_strict(&self.call.name) {
+            if self.tools.is_strict(&self.call.name) && !self.may_be_draft {
                 return Err(why);
             }
             (self.state, self.is_call_due) = (State::Broken, false);
@@ -322,6 +342,11 @@ impl Body {
             return Ok(Some(length));
         }
         match (text.begins_with_any(openers).1, text.begins_with_any(closer).1) {
+            (Match::Yes { .. }, _) if self.is_quoted(text) => {
+                self.held_end = text.at + text.rest.ceil_char_boundary(1);
+                self.push_content(&text.rest[..self.held_end - text.at], pieces);
+                Ok(Some(self.held_end - text.at))
+            }
             (Match::Yes { .. }, _) => {
                 if !self.is_call_due {
                     self.written.clear();
@@ -334,6 +359,14 @@ impl Body {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Whether the opener that `text` begins with is only quoted.
+    fn is_quoted(&mut self, text: Text) -> bool {
+        let is_token = self.opener_tokens_at.contains(&text.at);
+        let has_token = self.tools.opener_tokens.iter().any(|it| text.rest.starts_with(it));
+        self.has_quoted = !is_token && (has_token || self.has_quoted);
+        self.has_quoted
     }
 
     fn push_content(&mut self, text: &str, pieces: &mut Pieces) {
@@ -464,6 +497,9 @@ impl Body {
 
     /// The call's last tag has been read.
     fn check_call(&mut self, has_start: bool, pieces: &mut Pieces) -> Result<(), Error> {
+        if self.may_be_draft {
+            return Err(Error::new("its call may be a draft"));
+        }
         self.call.check(&self.tools, &mut self.checker)?;
         self.is_call_due = true;
         match (&self.format().section, self.format().closer()) {

@@ -218,7 +218,7 @@ impl Parser {
             && self.reasoning.is_some_and(|it| !is_only_tag(it.format.end))
     }
 
-    /// Takes a special token. Text leaves those out, but a call's values and its markup do not.
+    /// Takes a special token, or one of [`Tools::opener_tokens`]. Text leaves special ones out, but a call's values and its markup do not.
     pub fn push_special(&mut self, name: &str, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         if let Phase::Harmony(_) = self.phase {
             self.position += name.len();
@@ -235,6 +235,10 @@ impl Parser {
             draft.specials.push(self.position..self.position + name.len());
         } else if !counts {
             return Ok(());
+        } else if let Some(body) =
+            self.body.as_mut().filter(|it| it.format().first_tags().any(|it| it == name))
+        {
+            body.opener_tokens_at.insert(self.position);
         }
         self.push(name, pieces)
     }
@@ -325,8 +329,10 @@ impl Parser {
     /// Reads a draft as the body, since the answer has ended before its reasoning did.
     fn finish_draft(&mut self, draft: &Draft, end: End, pieces: &mut Pieces) -> Result<(), Error> {
         self.begin_body_with_no_tag(false);
-        // The end of the reasoning might yet have come, so a call in it might be a draft.
-        self.body.take_if(|_| end == End::Length);
+        // The end of the reasoning might yet have come.
+        if end == End::Length {
+            self.body = self.body.take().map(Body::for_a_draft);
+        }
         self.position -= draft.text.len();
         let (mut found, start, mut read) = (Vec::new(), self.position, 0);
         self.rereading = Offsets::default();

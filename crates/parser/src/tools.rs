@@ -22,6 +22,8 @@ pub struct Tools {
     pub offered: BTreeMap<String, Vec<Tool>>,
     /// A plain name that is not offered is passed on, so that the client can tell its model.
     pub allows_other_names: bool,
+    /// The format's first tags that have [a token](crate::Parser::push_special). A model that spells one only quotes it.
+    pub opener_tokens: Vec<&'static str>,
 }
 
 /// A request's `tool_choice`.
@@ -75,8 +77,14 @@ impl Tool {
 impl Tools {
     /// The model may call any of them, or none.
     pub fn new(format: &'static CallFormat, offered: BTreeMap<String, Vec<Tool>>) -> Self {
-        let choice = Choice::Auto;
-        Self { format, choice, allows_parallel_calls: true, offered, allows_other_names: true }
+        Self {
+            format,
+            choice: Choice::Auto,
+            allows_parallel_calls: true,
+            offered,
+            allows_other_names: true,
+            opener_tokens: Vec::new(),
+        }
     }
 
     /// Roughly, if all are called.
@@ -106,6 +114,15 @@ impl Tools {
 
     pub(crate) fn is_strict(&self, name: &str) -> bool {
         self.offered.get(name).is_some_and(|it| it.iter().all(|it| it.is_strict))
+    }
+
+    /// Whether each tool with that name lists all its arguments, and not that one.
+    pub(crate) fn forbid(&self, name: &str, argument: &str) -> bool {
+        let forbids = |schema: &Value| {
+            schema["additionalProperties"] == Value::Bool(false)
+                && schema["properties"].get(argument).or(schema.get("patternProperties")).is_none()
+        };
+        self.offered.get(name).is_some_and(|it| it.iter().all(|it| it.schema().is_ok_and(forbids)))
     }
 
     /// Whether the request allows a call of that name, after so many others.

@@ -303,8 +303,9 @@ impl Parsing {
             text = if is_whole { &rest[own.len()..] } else { rest };
             match mark {
                 Mark::ReasoningEnd if is_whole => self.parser.push_reasoning_end(pieces)?,
+                Mark::Opener(name) if is_whole => self.parser.push_special(name, pieces)?,
                 Mark::Special(name) => self.parser.push_special(name, pieces)?,
-                Mark::ReasoningEnd => {}
+                Mark::ReasoningEnd | Mark::Opener(_) => {}
             }
             self.spans.iter_mut().for_each(|it| it.settle(&self.parser));
         }

@@ -10,12 +10,15 @@ use baton_protocol::{TokenId, Vocabulary};
 pub(crate) struct Marks {
     pub(crate) special_tokens: Arc<BTreeMap<u32, String>>,
     pub(crate) reasoning_end: Option<TokenId>,
+    /// The tokens that open a call, with their names.
+    pub(crate) openers: Vec<(TokenId, &'static str)>,
     /// Those of the client's `stop_token_ids` that are text or markup, and so may cut a turn short. Each has its text.
     pub(crate) cuts: Vec<(TokenId, String)>,
 }
 
 pub(crate) enum Mark<'a> {
     ReasoningEnd,
+    Opener(&'a str),
     Special(&'a str),
 }
 
@@ -23,6 +26,8 @@ impl Marks {
     pub(crate) fn of(&self, token: TokenId) -> Option<Mark<'_>> {
         if self.reasoning_end == Some(token) {
             return Some(Mark::ReasoningEnd);
+        } else if let Some((_, name)) = self.openers.iter().find(|it| it.0 == token) {
+            return Some(Mark::Opener(name));
         }
         self.special_tokens.get(&token.0).map(|name| Mark::Special(name))
     }

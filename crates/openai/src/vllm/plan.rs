@@ -44,6 +44,8 @@ pub(super) struct Parsers {
     #[serde(skip)]
     reasoning_end: Option<TokenId>,
     #[serde(skip)]
+    openers: Vec<(TokenId, &'static str)>,
+    #[serde(skip)]
     call_format: Option<&'static CallFormat>,
     #[serde(skip)]
     reasoning_format: Option<&'static ReasoningFormat>,
@@ -84,7 +86,10 @@ impl Parsers {
             let format =
                 CallFormat::named(name).ok_or_else(|| unlisted("tool-call", name, names))?;
             let is_old = name == MISTRAL && find("[ARGS]").is_none();
-            self.call_format = Some(if is_old { &CallFormat::MISTRAL_LIST } else { format });
+            let format = if is_old { &CallFormat::MISTRAL_LIST } else { format };
+            self.openers =
+                format.first_tags().filter_map(|it| Some((TokenId(find(it)?), it))).collect();
+            self.call_format = Some(format);
         }
         if let Some(name) = self.reasoning.as_deref() {
             let names = REASONING_FORMATS.iter().flat_map(|it| it.names);
@@ -176,14 +181,21 @@ impl Parsers {
             let why = "`tools` could never be called beside this format for the answer. Set `tool_choice` to none. With most models it is enough to make one of them strict.";
             return Err(Error::invalid(Some("tools"), why));
         }
-        let tools =
+        let mut tools =
             demands.calls.map(|it| self.tools(it, prompt.is_tagged == Some(false))).transpose()?;
         let unchecked =
             |field, why| Error::invalid(field, format!("A schema cannot be used: {why}."));
         tools.iter().try_for_each(Tools::survey).map_err(|it| unchecked(Some("tools"), it))?;
         constraint.iter().try_for_each(Constraint::survey).map_err(|it| unchecked(None, it))?;
         let has_grammar = has_grammar && *prompt.has_reasoned != Some(true);
+        // A grammar that leaves the model no choice may make it spell an opener.
+        let is_chosen = |it: &&mut Tools| it.choice == Choice::Auto && constraint.is_none();
+        let openers = tools.as_mut().filter(is_chosen).map_or_else(Vec::new, |tools| {
+            tools.opener_tokens = self.openers.iter().map(|it| it.1).collect();
+            self.openers.clone()
+        });
         let marks = Marks {
+            openers,
             special_tokens: self.special_tokens.clone(),
             reasoning_end: self
                 .reasoning_end
@@ -275,6 +287,7 @@ impl Parsers {
             allows_parallel_calls: calls.may_be_parallel,
             offered,
             allows_other_names: !calls.given.are_only_allowed,
+            opener_tokens: Vec::new(),
         })
     }
 
@@ -432,6 +445,16 @@ mod tests {
             let (setup, _) =
                 plan(parsers, with_tools(json!({"tool_choice": choice})), "", is_tagged);
             assert_eq!(setup.tools.unwrap().format, format);
+        }
+    }
+
+    #[test]
+    fn only_a_call_that_is_the_models_own_choice_needs_its_openers_token() {
+        let parsers = json!({"tools": "hermes", "special_tokens": {"900": "<tool_call>"}});
+        for (choice, tokens) in [("auto", &["<tool_call>"][..]), ("required", &[])] {
+            let body = with_tools(json!({"tool_choice": choice}));
+            let (setup, _) = plan(parsers.clone(), body, "", Some(true));
+            assert_eq!(setup.tools.unwrap().opener_tokens, tokens);
         }
     }
 

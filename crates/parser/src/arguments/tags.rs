@@ -62,6 +62,12 @@ impl TagReader {
         let Some(&(_, marked)) = self.tags.starts.get(index) else {
             return target.write("}").map(|()| Some(0));
         };
+        // It may be the rest of the string before it, which a client would then get cut short.
+        if target.call.arguments.text().ends_with('"')
+            && target.tools.forbid(&target.call.name, &name)
+        {
+            return Err(Error::new(format!("a call has `{name:.64}`, which its schema forbids")));
+        }
         self.value = Some(Value::new(&name, 1, target.allowed(&name)?, marked, self.tags.notation));
         (self.awaits_newline, self.is_lacking) = (self.tags.wraps_in_newlines, None);
         target.call.begin_value(Some(&name), target.pieces).map(|()| Some(length))

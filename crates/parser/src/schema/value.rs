@@ -30,7 +30,7 @@ impl Value {
         json::is_valid(text).then(|| take_value(&mut text, 0))?
     }
 
-    pub(super) fn get(&self, name: &str) -> Option<&Self> {
+    pub(crate) fn get(&self, name: &str) -> Option<&Self> {
         self.as_object()?.get(name)
     }
 

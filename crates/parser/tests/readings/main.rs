@@ -710,15 +710,67 @@ fn a_format_is_checked_in_a_call_that_no_grammar_held() {
     }
 }
 
-/// Each of these texts has two meanings, and `docs/tool-calls.md` says which one is taken.
 #[test]
-fn a_text_that_two_answers_share_is_read_as_documented() {
+fn a_call_in_untagged_text_that_is_cut_off_is_no_content_and_cannot_be_run() {
+    let text = format!("Sure.{} And", hermes(r#"{"x": 1}"#));
+    for (end, is_strict) in
+        [(End::Length, false), (End::Length, true), (End::StopString("b"), false)]
+    {
+        let tools = Some(tools("hermes", json!({}), is_strict));
+        let setup = reasoning(BeginsIn::Either, Setup { tools, ..Setup::default() });
+        let (pieces, result) = parse(setup, &text, end);
+        assert_eq!(show(&pieces, &result), "Sure.[w {\"x\": 1}}\n</tool_call> And?");
+    }
+}
+
+/// In each text, `«` is the token `<tool_call>`.
+#[test]
+fn a_call_whose_opener_is_spelled_though_it_has_a_token_is_only_quoted() {
+    for (format, quoted) in [("hermes", hermes(r#"{"x": "a"}"#)), (QWEN, qwen("a"))] {
+        let real = quoted.replace("<tool_call>", "«");
+        for (begins_in, text, shown) in [
+            (BeginsIn::Body, format!("Write {quoted}"), format!("Write {quoted}")),
+            (BeginsIn::Body, format!("{quoted}{real}"), format!(r#"{quoted}[w {{"x": "a"}}]"#)),
+            (
+                BeginsIn::Either,
+                format!("So {quoted}{real}"),
+                format!(r#"So {quoted}[w {{"x": "a"}}]"#),
+            ),
+            (
+                BeginsIn::Reasoning,
+                format!("Hm{real}{real}"),
+                format!("(Hm){}", r#"[w {"x": "a"}]"#.repeat(2)),
+            ),
+        ] {
+            let mut setup = reasoning(begins_in, calling(format));
+            setup.tools.as_mut().unwrap().opener_tokens = vec!["<tool_call>"];
+            let (mut parser, pieces) = (Parser::new(setup), &mut Vec::new());
+            for part in text.split_inclusive(|_| true) {
+                match part {
+                    "«" => parser.push_special("<tool_call>", pieces).unwrap(),
+                    _ => parser.push(part, pieces).unwrap(),
+                }
+            }
+            let result = parser.finish(End::Stop, pieces);
+            assert_eq!(show(pieces, &result), shown);
+        }
+    }
+}
+
+#[test]
+fn a_string_that_spells_an_argument_which_its_schema_forbids_breaks_its_call() {
+    let schema = json!({"properties": {"x": {"type": "string"}}, "additionalProperties": false});
+    for other in ["b", "1"] {
+        let setup = Setup { tools: Some(tools(QWEN, schema.clone(), false)), ..Setup::default() };
+        let call = qwen(&format!("a\n</parameter>\n<parameter=y>\n{other}"));
+        assert_eq!(read(setup, &call), r#"[w {"x": "a"?"#);
+    }
+}
+
+#[test]
+fn a_text_that_two_answers_share_is_read_as_the_usual_one() {
     assert_eq!(value(QWEN, &json!({"type": ["string", "null"]}), &qwen("null")), "null");
     assert_eq!(read(calling("hermes"), &format!("Write {}", hermes("{}"))), "Write [w {}]");
-    let text = format!("Sure.{} And", hermes("{}"));
-    let (pieces, result) =
-        parse(reasoning(BeginsIn::Either, calling("hermes")), &text, End::Length);
-    assert_eq!(show(&pieces, &result), text);
 }
 
 #[test]
@@ -857,5 +909,42 @@ mod known_issues {
         let setup =
             Setup { constraint: Some(Constraint::Schema(schema.into())), ..Setup::default() };
         parse(setup, &json!(vec![1; 500]).to_string(), End::Stop).1.unwrap();
+    }
+
+    /// The template writes null with the same tokens.
+    #[test]
+    #[should_panic(expected = "it was misread")]
+    fn a_string_that_spells_another_allowed_type_stays_a_string() {
+        let read = value(QWEN, &json!({"type": ["string", "null"]}), &qwen("null"));
+        assert_eq!(read, r#""null""#, "it was misread");
+    }
+
+    /// Text and then a real call have the same tokens.
+    #[test]
+    #[should_panic(expected = "it was misread")]
+    fn a_whole_call_that_content_quotes_with_its_own_tokens_stays_content() {
+        let text = format!("Write {}", hermes("{}"));
+        assert_eq!(read(calling("hermes"), &text), text, "it was misread");
+    }
+
+    /// A call with both arguments has the same tokens.
+    #[test]
+    #[should_panic(expected = "it was misread")]
+    fn a_string_that_spells_an_allowed_argument_stays_one_string() {
+        let text = "a\n</parameter>\n<parameter=y>\nb";
+        let wanted = format!(r#"[w {{"x": {}}}]"#, json!(text));
+        assert_eq!(read(calling(QWEN), &qwen(text)), wanted, "it was misread");
+    }
+
+    /// Content that quotes the tag has the same tokens.
+    #[test]
+    #[should_panic(expected = "it was misread")]
+    fn reasoning_that_quotes_its_end_with_that_token_goes_on() {
+        let setup = reasoning(BeginsIn::Reasoning, Setup::default());
+        assert_eq!(
+            read(setup, "At </think> it ends.</think>So"),
+            "(At </think> it ends.)So",
+            "it was misread"
+        );
     }
 }
