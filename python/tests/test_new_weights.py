@@ -74,10 +74,9 @@ def test_an_adapter_whose_files_change_while_its_request_waits_fails_only_that(
     fleet: Fleet, tmp_path: Path
 ) -> None:
     """vLLM keeps one adapter in memory, so the request waits behind another's stream."""
-    vllm, api = fleet.engines[1], fleet.gateways[0].api
+    vllm = fleet.engines[1]
     for name in "changed", "running":
-        load_an_adapter(name, tmp_path / name, fleet.engines)
-    wait_until(lambda: '"running"' in HTTP.get(f"{api}/v1/models").text, "both were listed")
+        load_an_adapter(name, tmp_path / name, [vllm])
     long = user(0, model="running", max_tokens=900, ignore_eos=True, stream=True)
     with ThreadPoolExecutor() as pool:
         with HTTP.stream("POST", f"{vllm.url}/v1/chat/completions", json=long) as stream:
@@ -87,7 +86,17 @@ def test_an_adapter_whose_files_change_while_its_request_waits_fails_only_that(
             (tmp_path / "changed/adapter_model.safetensors").write_bytes(b"corrupt")
         assert waiting.result().status == 500
     assert ask(vllm, user(1, model="running")).status == 200
-    error = Stream(plainly(user(1, model="changed"))).read(api).error
+
+
+def test_a_request_for_an_adapter_with_corrupt_files_is_not_told_to_come_back(
+    fleet: Fleet, tmp_path: Path
+) -> None:
+    api = fleet.gateways[0].api
+    for name in "corrupt", "later":
+        load_an_adapter(name, tmp_path / name, fleet.engines)
+    wait_until(lambda: '"later"' in HTTP.get(f"{api}/v1/models").text, "both were listed")
+    (tmp_path / "corrupt/adapter_model.safetensors").write_bytes(b"corrupt")
+    error = Stream(plainly(user(1, model="corrupt"))).read(api).error
     assert error in ("model_not_found", "unavailable")
 
 
