@@ -542,3 +542,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Responses: `allowed_tools` let a namesake in a namespace be called](allowed-tools-allowed-a-namesake.md)
 - [Messages and Responses: a later system message was dropped, or got 400](a-later-system-message-was-dropped.md)
 - [Parser: quoted markup was taken for real, and a cut call came as raw markup](quoted-markup-was-taken-for-real.md)
+- [vLLM worker: a request that stopped vLLM for over 10 s froze each one twice](a-request-froze-each-vllm-twice.md)

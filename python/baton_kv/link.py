@@ -207,6 +207,7 @@ class Links:
         self._call_with_request(link, job, lambda it: self._add(it, chunk))
 
     def _add(self, request: Request, chunk: int | None) -> None:
+        self.tell(request, "Taken")
         if chunk is not None:
             self._chunks.allow(request, chunk)
         # It belongs to no wave, so a data-parallel engine that is idle wakes the others.

@@ -58,7 +58,7 @@ class Link:
             text_bytes, words = struct.unpack("<II", self.reader.read(8))
             self.reports.append(report := json.loads(self.reader.read(text_bytes)))
             for other, event in report.get("Step", []):
-                self.events[other] += [] if "Staging" in event else [event]
+                self.events[other] += [] if "Staging" in event or event == "Taken" else [event]
             for other, token in struct.iter_unpack("<QI", self.reader.read(4 * words)):
                 self.events[other].append({"Tokens": [[token], None]})
         return self.events[job].pop(0)

@@ -99,7 +99,7 @@ class Worker:
             frame = self.link.frames.get()
             end = HEAD.size + HEAD.unpack_from(frame)[0]
             for job, event in json.loads(frame[HEAD.size : end]).get("Step", []):
-                self.events[job].append(event)
+                self.events[job] += [] if event == "Taken" else [event]
             words = memoryview(frame[end:]).cast("I")
             for job, token in zip(words[::3], words[2::3], strict=True):
                 self.events[job].append({"Tokens": [[token], None]})

@@ -16,28 +16,41 @@ const POINTS_MAX: u8 = 4;
 const POINTS_IF_NEW: u8 = 2;
 const POINTS_IF_RUNNING: u8 = 1;
 
-/// Each one's points, and when they are forgotten.
 #[derive(Default)]
-pub struct Suspects(FxHashMap<(Tenant, BodyDigest), (u8, Duration)>);
+pub struct Suspects(FxHashMap<(Tenant, BodyDigest), Record>);
+
+#[derive(Default)]
+struct Record {
+    points: u8,
+    /// As in [`Suspect::is_culprit`].
+    is_culprit: bool,
+    forgotten_at: Duration,
+}
 
 impl Suspects {
     /// One engine's. Many requests with one body count once.
     pub fn add(&mut self, now: Duration, mut suspects: Vec<Suspect>) {
-        self.0.retain(|_, (_, until)| now < *until);
+        self.0.retain(|_, it| now < it.forgotten_at);
         suspects.sort_by_key(|it| it.was_running);
         let mut counted = FxHashSet::default();
-        for Suspect { tenant, body, was_running } in suspects {
+        for Suspect { tenant, body, was_running, is_culprit } in suspects {
             if counted.insert((tenant, body)) {
-                let (points, until) = self.0.entry((tenant, body)).or_default();
+                let record = self.0.entry((tenant, body)).or_default();
                 let more = if was_running { POINTS_IF_RUNNING } else { POINTS_IF_NEW };
-                (*points, *until) = (points.saturating_add(more), now + MEMORY);
+                record.points = record.points.saturating_add(more);
+                record.is_culprit |= is_culprit == Some(true);
+                record.forgotten_at = now + MEMORY;
             }
         }
     }
 
-    /// An engine has answered it to its end. False if it was no suspect.
+    /// An engine has recovered, or has answered it to its end. False if it was no suspect, or is a culprit.
     pub fn clear(&mut self, tenant: Tenant, body: BodyDigest) -> bool {
-        self.0.remove(&(tenant, body)).is_some()
+        let is_cleared = self.0.get(&(tenant, body)).is_some_and(|it| !it.is_culprit);
+        if is_cleared {
+            self.0.remove(&(tenant, body));
+        }
+        is_cleared
     }
 
     pub fn is_barred(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> bool {
@@ -49,6 +62,10 @@ impl Suspects {
     }
 
     fn points(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> u8 {
-        self.0.get(&(tenant, body)).filter(|(_, until)| now < *until).map_or(0, |it| it.0)
+        match self.0.get(&(tenant, body)).filter(|it| now < it.forgotten_at) {
+            Some(record) if record.is_culprit => POINTS_MAX,
+            Some(record) => record.points,
+            None => 0,
+        }
     }
 }

@@ -45,6 +45,8 @@ pub struct Vllm {
     pub ends_streams_with: Option<Event>,
     pub streams_ended: usize,
     pub prompts_staged: usize,
+    /// Those of which it has yet to say that it has them.
+    new_jobs: Vec<Job>,
     hand_offs: Vec<Job>,
     pass_ends_at: Duration,
     jobs: BTreeMap<Job, Work>,
@@ -180,6 +182,7 @@ impl Vllm {
             scores: params["prompt_logprobs"].as_u64().map(|it| it as usize + 1),
         };
         self.jobs.insert(job, work);
+        self.new_jobs.push(job);
     }
 
     pub fn requests(&self) -> usize {
@@ -187,6 +190,9 @@ impl Vllm {
     }
 
     pub fn step(&mut self, now: Duration, worker: &mut Worker) {
+        if !self.is_hung {
+            self.new_jobs.drain(..).for_each(|job| worker.handle(now, job, Event::Taken));
+        }
         for Work { tokens, tokens_left, .. } in self.jobs.values() {
             match (tokens[0], tokens_left) {
                 (KILLS_PREFILL, None) | (KILLS_DECODE, Some(_)) => self.is_dead = true,

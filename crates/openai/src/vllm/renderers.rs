@@ -165,7 +165,7 @@ impl Renderers {
         };
         let rendered = limit.apply(render).await.flatten();
         if rendered == Err(DIED) {
-            let suspect = Suspect { tenant, body, was_running: false };
+            let suspect = Suspect { tenant, body, was_running: false, is_culprit: None };
             self.suspects.lock().add(self.met_at.elapsed(), vec![suspect]);
         } else if rendered.is_ok() {
             self.suspects.lock().clear(tenant, body);

@@ -341,4 +341,7 @@ pub struct Suspect {
     /// That engine had made a token for it.
     #[n(2)]
     pub was_running: bool,
+    /// It has stopped two engines, one after the other. No engine that recovers clears it.
+    #[n(3)]
+    pub is_culprit: Option<bool>,
 }

@@ -159,6 +159,8 @@ pub struct Cut {
 /// What comes of a job.
 #[derive(Clone, Debug, Deserialize)]
 pub enum Event {
+    /// The engine has the job, and so was alive when it came. An engine need not say so.
+    Taken,
     /// The engine has begun on a prompt, and its pages can be asked for.
     Staging {
         promise: Promise,

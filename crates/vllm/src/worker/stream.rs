@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_policy::decode::{Answer, Phase, Place};
 use baton_protocol::{
-    BlockHash, BodyDigest, CallerId, Detach, Logprob, Owner, Run, Sampling, TokenId,
+    BlockHash, BodyDigest, CallerId, Detach, Logprob, Owner, Run, Sampling, Suspect, TokenId,
 };
 
 use super::cache::shared_blocks;
@@ -120,6 +120,11 @@ impl Stream {
 
     pub(super) fn made(&self) -> u32 {
         self.answer.made()
+    }
+
+    pub(super) fn as_suspect(&self) -> Suspect {
+        let (tenant, was_running) = (self.answer.account.tenant, self.has_stepped());
+        Suspect { tenant, body: self.body, was_running, is_culprit: None }
     }
 
     pub(super) fn has_stepped(&self) -> bool {

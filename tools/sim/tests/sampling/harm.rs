@@ -12,6 +12,11 @@ impl Fleet {
         }
     }
 
+    fn set_hung(&mut self, names: &[Name], is_hung: bool) {
+        names.iter().for_each(|name| self.vllm(name).is_hung = is_hung);
+        self.run(SECOND);
+    }
+
     fn streams_ended(&mut self) -> usize {
         self.vllm("d0").streams_ended + self.vllm("d1").streams_ended
     }
@@ -150,4 +155,31 @@ fn an_answer_that_ends_well_clears_its_body_at_every_gateway() {
         fleet.restart_decodes();
     }
     fleet.whole("g1", &chat()).answer();
+}
+
+#[test]
+fn a_request_that_has_stopped_two_engines_stays_barred_when_they_recover() {
+    for poison in [HANGS_PREFILL, HANGS_DECODE] {
+        let mut fleet = Fleet::new(&MANY);
+        fleet.whole("g0", &chat_of("id", poison));
+        fleet.whole("g0", &chat_of("retry", poison));
+        assert_eq!(fleet.harmed_engines(), 2, "{poison:?}");
+        fleet.run(12 * SECOND);
+        fleet.set_hung(&MANY[3..], false);
+        fleet.whole("g1", &chat_of("later", poison)).assert_failed_with(HARMFUL);
+        assert_eq!(fleet.harmed_engines(), 0, "{poison:?}");
+    }
+}
+
+#[test]
+fn a_request_that_has_met_two_paused_engines_is_served_when_they_go_on() {
+    let mut fleet = Fleet::new(&LONE);
+    fleet.set_hung(&["d0", "d1"], true);
+    for id in ["id", "retry"] {
+        fleet.whole("g0", &chat_of(id, HARMLESS));
+    }
+    fleet.whole("g0", &chat_of("barred", HARMLESS)).assert_failed_with(HARMFUL);
+    fleet.run(12 * SECOND);
+    fleet.set_hung(&["d0", "d1"], false);
+    fleet.whole("g0", &chat_of("later", HARMLESS)).answer();
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_policy::prefill::{Holding, Waiting};
-use baton_protocol::{self as protocol, BlockHash, BodyDigest, Class, Owner, Reply, TokenId};
+use baton_protocol::{
+    self as protocol, BlockHash, BodyDigest, Class, Owner, Reply, Suspect, TokenId,
+};
 
 use super::prefix::{Offer, Prefix};
 use crate::worker::{Job, Outbox, Request};
@@ -62,6 +64,11 @@ pub(super) struct Chunk {
 }
 
 impl Prompt {
+    pub(super) fn as_suspect(&self) -> Suspect {
+        let tenant = self.holding.account.tenant;
+        Suspect { tenant, body: self.body, was_running: false, is_culprit: None }
+    }
+
     pub(super) fn class(&self) -> Class {
         self.holding.account.class
     }
