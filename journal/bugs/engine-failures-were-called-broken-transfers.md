@@ -16,7 +16,8 @@ From 0.35 on, `preprocess_add_request` also checks a request, and it was called 
 | `Rejected` | vLLM refuses the request, or its grammar cannot be followed | gives 400, or `unavailable` in mid-answer |
 | `Failed(Request)` | work for that request has raised an error | gives `unavailable`, with the error |
 | `Failed(Transfer)` | a load has failed | tries again, and blames both ends |
-| `Failed(Engine)` | its weights or layout have changed, it lacks the adapter, or it has stopped answering | tries again, and blames that worker alone |
+| `Failed(Engine)` | its weights or layout have changed, or it has stopped answering | tries again, and blames that worker alone |
+| `Failed(Adapter)` | it has lost the request's adapter | tries again, and blames nobody |
 
 The first two blame nobody, and are not tried again. If they come from the target of a move, the stream stays where it is. An unexpected error is no 400, since that would blame the client for a bug of Baton's.
 

@@ -21,7 +21,7 @@ from vllm.lora.request import LoRARequest
 from vllm.lora.utils import get_adapter_absolute_path
 from vllm.v1.request import Request
 
-from .failures import ENGINE, fail, guarded
+from .failures import LOST_ADAPTER, fail, guarded
 from .hooks import clip_chunks, find
 from .media import NAME
 from .sidecar import log
@@ -159,8 +159,7 @@ class Loaded:
                     "Baton cannot serve the adapter %s, so load it again: %s", adapter.name, error
                 )
                 self.lost.add(adapter)
-                # Another engine may still have it.
-                fail(request, ENGINE)
+                fail(request, LOST_ADAPTER)
                 return False
             self.lost.discard(adapter)
         self._in_step.add(adapter)

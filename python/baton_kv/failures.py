@@ -29,6 +29,7 @@ Failure = dict[str, object]
 
 TRANSFER: Failure = {"Failed": "Transfer"}
 ENGINE: Failure = {"Failed": "Engine"}
+LOST_ADAPTER: Failure = {"Failed": "Adapter"}
 # Of a reason, which may quote a request.
 REASON_CHARACTERS_MAX = 1000
 

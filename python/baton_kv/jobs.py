@@ -19,7 +19,7 @@ from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.request import Request
 
 from .adapters import Adapters
-from .failures import ENGINE, failure_of, rejection
+from .failures import ENGINE, LOST_ADAPTER, failure_of, rejection
 from .images import Images
 from .params import JOB_PREFIX
 from .renders import leave_grammars_to_trials
@@ -60,7 +60,7 @@ class Inputs:
         if digest is not None:
             adapter = self._adapters.by_digest(digest) if self._adapters else None
             if adapter is None:
-                raise Unprepared(ENGINE)
+                raise Unprepared(LOST_ADAPTER)
         try:
             # The processor checks the real tokens, and is quicker.
             given = GenerateRequest.model_validate(body | {"token_ids": [0]})

@@ -312,6 +312,9 @@ pub enum Cause {
     /// The engine itself: its weights have changed, say, or it has stopped answering.
     #[n(2)]
     Engine,
+    /// The engine has lost the request's adapter, and is otherwise sound. Its next welcome will say so.
+    #[n(3)]
+    Adapter,
 }
 
 /// The tokens that one stream has made, and the sequence that they follow.

@@ -47,7 +47,7 @@ fn a_request_that_is_at_fault_gets_its_error_and_is_not_tried_again() {
 
 #[test]
 fn a_request_with_a_grammar_outlasts_failed_transfers_and_engines() {
-    for cause in [Cause::Transfer, Cause::Engine] {
+    for cause in [Cause::Transfer, Cause::Engine, Cause::Adapter] {
         let (mut fleet, mut chat) = (Fleet::new(&LONE), chat());
         chat.sampling.has_grammar = true;
         fleet.end_streams_with(Some(&Event::Failed(cause)));
