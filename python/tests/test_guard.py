@@ -32,6 +32,7 @@ from vllm.v1.request import Request
 import baton_kv
 from baton_kv import failures
 from baton_kv.adapters import Loaded
+from baton_kv.connector import BatonConnector
 from baton_kv.jobs import Inputs
 from baton_kv.link import HEAD, Link
 from baton_kv.versions import VERSIONS
@@ -317,6 +318,19 @@ def test_the_conversation_reaches_every_function_that_takes_a_request(
     wanted = {name for it in files for name in takers(ast.parse(it.read_text()))}
     reached = {name.replace(".<locals>", "") for *_, name in attempt(worker, right, None).calls}
     assert wanted - reached - ELSEWHERE == set()
+
+
+def test_each_hook_of_the_connector_alone_has_a_guard_of_its_own() -> None:
+    """With the link, some of them also run within a guard of the link's."""
+    own = {name: it for name, it in vars(BatonConnector).items() if inspect.isfunction(it)}
+    hooks = [
+        it
+        for name, it in own.items()
+        if any(hasattr(base, name) for base in BatonConnector.__bases__)
+    ]
+    for_requests = [it for it in hooks if "request" in inspect.signature(it).parameters]
+    assert len(for_requests) >= 6
+    assert [it for it in for_requests if it.__code__.co_filename != failures.__file__] == []
 
 
 def test_an_error_moves_no_other_output_from_its_log_probabilities() -> None:
