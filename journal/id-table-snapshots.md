@@ -91,6 +91,15 @@ A running stream checks itself, since its next append wins only at the right pos
 Those 327 came in the three seconds after the table's return, while three followers were still replaying. The check took a short read for a loss, though a read may be answered by a replica that lags. It reported one more in the last overload above.
 It now judges the length and the ending by the open, which goes through the log, and counts short reads apart. The next run had 159 of those, all in the same seconds after a return, and no loss. The 328 IDs were not recorded, so they could not be read again.
 
+That explanation was tried later, with five replicas of 0.2.0 on one machine and 4,800 streams. All five were killed and lost their proofs, three times in a run. That drops no unsynced write, so it tests the explanation and not the disks. Every answer was checked, and the ID of each short read was recorded.
+
+| Reads went to | Checked | IDs with a short read | Of those, read whole later | Lost |
+|---|---|---|---|---|
+| The replica that the client chose, in two runs | 91,318 | 0 | | 0 |
+| A follower that was slowed while it replayed its log | 44,995 | 4,126 | 4,126 | 0 |
+
+The short reads came only in the seconds after a return, as the 327 did, and the earlier check would have called each a loss. So a replaying follower gives that very sign with nothing lost. What became of those 327 themselves can no longer be known.
+
 Losing one replica refused nothing, and an empty one had its copy of 460 MB after 7 to 9 s. **After a loss of all five, streams paused for 10 to 13 s**, of which 7 to 10 went to reading the snapshot and replaying about 500 MB of log. That misses the goal of 5 s, and grows with the load.
 
 ## Wrong guesses
