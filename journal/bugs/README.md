@@ -518,6 +518,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [ID table: a burst of resumes made a gateway lose a healthy table](id-table-burst-of-resumes-lost-a-healthy-table.md)
 - [Gateway: its own pause gave uploads a 400](gateway-pause-gave-uploads-a-400.md)
 - [Router: a stream that only one pool could hold failed when that worker restarted](router-stream-that-fits-one-pool-failed.md)
+- [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md)
 - [A request that was paused for memory delivered uncommitted tokens](paused-request-delivers-uncommitted-tokens.md)
 - [vLLM worker: every failure in an engine was called a broken transfer](engine-failures-were-called-broken-transfers.md)
 - [ID table: a disk that returned after `baton ids trust` split, erased or stopped it](id-table-split-by-a-disk-that-returned-after-trust.md)

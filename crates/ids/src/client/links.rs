@@ -42,7 +42,7 @@ pub(super) struct Links {
     /// By ordinal. None while it is down.
     links: Vec<Option<Link>>,
     /// By ordinal, each link that has broken, until another has been answered. It is in reach for as long as a
-    /// silent one would be, since dialling again takes only a moment. One that flaps is out of reach at once.
+    /// silent one would be, since dialling again takes only a moment.
     broken: Vec<Option<Link>>,
     /// When a link last broke.
     pub(super) broke_at: Duration,
@@ -67,8 +67,6 @@ struct Link {
     /// That one has been sent again. If the far end has gone, only a write finds that out.
     is_repeated: bool,
     is_doubted: bool,
-    /// It replaces a broken one, and has answered no heartbeat but its first.
-    may_be_flapping: bool,
     /// Its last heartbeat was answered in time to open an ID.
     is_near: bool,
 }
@@ -129,7 +127,6 @@ impl Links {
             lost_after: self.listened_by(now) + OUT_OF_REACH_AFTER,
             is_repeated: false,
             is_doubted: false,
-            may_be_flapping: self.broken[ordinal].is_some(),
             is_near: false,
         });
         self.send(ordinal, Call::Hello(self.lease));
@@ -139,9 +136,6 @@ impl Links {
         if let Some(mut link) = self.links[ordinal].take().filter(|it| it.standing.is_some()) {
             if link.asked_at.is_none() {
                 link.begin_wait(now, self.listened_by(now));
-            }
-            if link.may_be_flapping {
-                link.lost_after = Duration::ZERO;
             }
             (self.broken[ordinal], self.broke_at) = (Some(link), now);
         }
@@ -154,7 +148,6 @@ impl Links {
             let is_answer = link.standing.is_none() || link.standing == standing;
             if let Some(asked_at) = link.asked_at.take_if(|_| is_answer) {
                 link.is_near = now <= asked_at + LATE_AFTER;
-                link.may_be_flapping &= link.standing.is_none();
             }
             (link.standing, link.heard_at, link.is_doubted) = (standing, now, false);
             if standing.is_some_and(|it| it.leader != Leader::Unknown) {

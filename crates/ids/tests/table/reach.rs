@@ -23,6 +23,27 @@ impl Fleet {
         let now = self.now;
         self.client(0).is_in_reach(now, id("a").key)
     }
+
+    fn set_links(&mut self, are_up: bool) {
+        let now = self.now;
+        for ordinal in 0..3 {
+            match are_up {
+                true => self.client(0).handle_link_up(now, ordinal),
+                false => self.client(0).handle_link_down(now, ordinal),
+            }
+        }
+    }
+
+    /// Makes links that carry a hello and its answer, and nothing else.
+    fn greet_and_break(&mut self) {
+        self.set_links(true);
+        self.gateways[0].state = State::Deaf;
+        self.settle();
+        let now = self.now;
+        self.gateways[0].hear(now);
+        self.set_links(false);
+        self.gateways[0].state = State::Linked;
+    }
 }
 
 #[test]
@@ -231,19 +252,33 @@ fn a_cancel_ends_a_request_that_a_waking_gateway_reads_before_an_old_outcome() {
     assert!(events.ends_with(&revoked(id("a"), Error::TableSilent)), "{events:?}");
 }
 
-/// Otherwise each would put a refusal off, until that came too late for a cancel that it had missed.
+/// Each link answers its hello and breaks, so the open and its lookups are lost, and a cancel would go unheard.
 #[test]
-fn links_that_break_as_soon_as_they_are_made_do_not_keep_the_table_in_reach() {
+fn links_that_break_as_soon_as_they_are_made_put_off_no_refusal() {
+    for down_ms in [1, 10, 50, 70, 110] {
+        let mut fleet = Fleet::new(3);
+        fleet.set_links(false);
+        fleet.ask("a").unwrap();
+        for elapsed_ms in 1..=150 {
+            fleet.pass(ms(1));
+            if elapsed_ms % down_ms == 0 {
+                fleet.greet_and_break();
+            }
+        }
+        assert_eq!(fleet.events_after(0, ms(0)), revoked(id("a"), Error::TableSilent), "{down_ms}");
+    }
+}
+
+#[test]
+fn links_that_break_again_between_two_heartbeats_leave_the_table_in_reach() {
     let mut fleet = Fleet::new(3);
-    let now = fleet.now;
-    (0..3).for_each(|ordinal| fleet.client(0).handle_link_down(now, ordinal));
-    fleet.pass(ms(100));
-    let now = fleet.now;
-    (0..3).for_each(|ordinal| fleet.client(0).handle_link_up(now, ordinal));
-    fleet.settle();
-    assert!(fleet.is_in_reach());
-    (0..3).for_each(|ordinal| fleet.client(0).handle_link_down(now, ordinal));
-    assert!(!fleet.is_in_reach());
+    for _ in 0..3 {
+        fleet.set_links(false);
+        fleet.pass(ms(5));
+        assert!(fleet.is_in_reach());
+        fleet.set_links(true);
+        fleet.pass(ms(200));
+    }
 }
 
 #[test]
