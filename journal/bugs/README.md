@@ -544,3 +544,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Messages and Responses: a later system message was dropped, or got 400](a-later-system-message-was-dropped.md)
 - [Parser: quoted markup was taken for real, and a cut call came as raw markup](quoted-markup-was-taken-for-real.md)
 - [vLLM worker: a request that stopped vLLM for over 10 s froze each one twice](a-request-froze-each-vllm-twice.md)
+- [Equal tenants preempted each other in a chain](equal-tenants-preempt-each-other.md)
+- [A rolling update of weights lost streams](rolling-update-of-weights-loses-streams.md)

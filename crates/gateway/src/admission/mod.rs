@@ -32,7 +32,7 @@ use crate::{ClientId, Error, Stage};
 const TOKEN_DELAY_MAX: Duration = Duration::from_millis(150);
 const BATCH_TOKEN_DELAY_MAX: Duration = Duration::from_millis(30);
 
-/// A paused batch stream asks for room again well within this many ticks.
+/// A paused stream asks for room again well within this many ticks.
 const PAUSE_REMEMBERED_TICKS: u32 = 10;
 
 /// A request's place in its table must fit in an attempt's id.
@@ -52,7 +52,7 @@ pub(crate) struct Admission {
     moves: Moves,
     pub(crate) logs: LogWork,
     asked: PerClass<Asked>,
-    /// The tenants with a batch stream that is waiting for room, each for so many more ticks.
+    /// The tenants with a stream that is waiting for room, each for so many more ticks.
     paused: FxHashMap<Account, u32>,
 }
 
@@ -193,7 +193,7 @@ impl Admission {
         is_queued
     }
 
-    /// One of the tenant's batch streams has found no room to go on. Its new requests would take that room.
+    /// One of the tenant's streams has found no room to go on. Its new requests would take that room.
     pub(crate) fn note_paused(&mut self, account: Account) {
         self.paused.insert(account, PAUSE_REMEMBERED_TICKS);
     }

@@ -38,6 +38,7 @@ pub(super) struct Retries {
     excused_token_at: Option<Duration>,
     /// At any time in its life.
     has_failed_a_check: bool,
+    preempted_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -91,6 +92,15 @@ impl Retries {
     /// It waits for room, memory or its tenant's limit. That is no trouble, however long it takes.
     pub(super) fn paused(&mut self) {
         self.faults.since = None;
+    }
+
+    pub(super) fn preempted(&mut self, now: Duration) {
+        self.preempted_at.get_or_insert(now);
+    }
+
+    /// How long ago it was preempted, if it has had no stream since.
+    pub(super) fn preempted_for(&self, now: Duration) -> Option<Duration> {
+        self.preempted_at.map(|at| now - at)
     }
 
     pub(super) fn is_progressing(&self, now: Duration) -> bool {

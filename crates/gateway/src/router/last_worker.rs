@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::Priority;
+use baton_protocol::{Priority, Role};
 use rustc_hash::FxHashSet;
 
 use super::choice::Choice;
@@ -72,6 +72,23 @@ impl Choice<'_> {
             NoRoute::TooLarge => NoRoute::NoWorkers,
             why => why,
         })
+    }
+
+    /// For a stream that no other worker can go on with. A drain waits for it.
+    pub(super) fn route_to_draining(self) -> Result<Route, NoRoute> {
+        if !self.links.iter().any(|it| it.is_draining && it.node.engine == self.demand.engine) {
+            return Err(NoRoute::NoWorkers);
+        }
+        let choice = Self { includes_draining: true, goes_anywhere: true, ..self };
+        match choice.route_anywhere() {
+            Err(NoRoute::NoWorkers | NoRoute::TooLarge) => {
+                let last = choice.able_to(Role::Decode).filter(|(it, _)| it.is_elastic());
+                let (last, _) =
+                    last.max_by_key(|(_, info)| info.pool_tokens).ok_or(NoRoute::NoWorkers)?;
+                choice.route_within(last.id)
+            }
+            route => route,
+        }
     }
 
     /// For a stream that must leave `source`, and has no decoding worker to go to.

@@ -148,8 +148,13 @@ impl Waiters {
         }
         let shares = &claims.here;
         let is_owed = claims.is_within_share(account) && !shares.has_one_tenant();
-        let is_modest =
-            is_owed || shares.has_one_tenant() || shares.is_within_level(account, own as f64);
+        // In small pools one long answer is over an equal share, and would wait for as long as others came.
+        let is_only_stream =
+            || !is_new && applicant.standing.other_tokens == 0 && !claims.is_crowding(account);
+        let is_modest = is_owed
+            || shares.has_one_tenant()
+            || shares.is_within_level(account, own as f64)
+            || is_only_stream();
         // Even a heavy hitter's running stream leaves slack, or it would take back what it has just
         // lost.
         let slack = if (is_new && !is_owed) || !is_modest {
@@ -197,13 +202,14 @@ impl Waiters {
 
 /// The stream that gives up its place in a full batch: one of a batch request, or else the newest of the
 /// tenant that has the most.
-pub fn victim_for_place(engine: &impl Engine, applicant: Account) -> Option<Owner> {
+pub fn victim_for_place(engine: &impl Engine, applicant: Applicant) -> Option<Owner> {
+    let Applicant { account: applicant, may_preempt, .. } = applicant;
     if let Some(victim) = batch_victim(engine, |_| 1, 1).filter(|_| !applicant.is_batch()) {
         return Some(victim);
     }
     let engine = &ClassView { engine, class: applicant.class };
     let shares = place_shares(engine, applicant).levelled();
-    let heavy = shares.heavy_hitter().filter(|_| shares.is_owed(applicant, 1.0))?;
+    let heavy = shares.heavy_hitter().filter(|_| may_preempt && shares.is_owed(applicant, 1.0))?;
     let streams = engine.streams().filter(|it| it.account == heavy);
     Some(streams.max_by_key(|it| it.phase.has_a_token())?.owner)
 }

@@ -3,10 +3,10 @@
 //! One long sequence is over an equal share of its pool, however little its tenant has elsewhere. So
 //! tenants are compared by what they have of all the pools. A tenant within an equal share of those
 //! takes pages from any that is over one. Free pages may be scattered, so it also takes them from one
-//! that is only over its share of this pool, if that one has clearly more in all. A stream never
-//! gives way to a tenant that has more than its own, so two cannot keep displacing each other.
+//! that *crowds* this pool and is over its share of it, if that one has clearly more in all. A stream that
+//! has been preempted, or that could stay where it is, takes only free pages. So no preemption causes another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_protocol::{Account, Class, Owner, Standing};
 
@@ -18,17 +18,22 @@ use crate::room::{PoolSpace, Room};
 /// A tenant has clearly more than another if it has this many times as much.
 const CLEARLY_MORE: f64 = 1.25;
 
+/// A tenant crowds a pool if it has over half of it, or this many streams there. Fewer meet in one pool by chance.
+const CROWD_STREAMS_MIN: usize = 4;
+
 /// Each tenant's part of this pool and of the fleet, at one instant.
 pub(super) struct Claims {
     pub(super) here: Shares,
     /// In equal shares of all the pools.
     in_all: BTreeMap<Account, f64>,
+    crowding: BTreeSet<Account>,
     applicant: Option<Applicant>,
 }
 
 /// What a tenant's streams on this worker show of all that it has.
 #[derive(Default)]
 struct Evidence {
+    streams: usize,
     pages: f64,
     longest: f64,
     /// The most that any gateway has counted.
@@ -50,17 +55,21 @@ impl Claims {
         let in_pages = |tokens: u64| tokens as f64 / pool.page_tokens as f64;
         for (account, pages, standing) in streams {
             let (it, pages) = (evidence.entry(account).or_default(), pages as f64);
+            it.streams += 1;
             it.pages += pages;
             it.longest = it.longest.max(pages);
             it.counted = it.counted.max(in_pages(standing.other_tokens) + pages);
             fleet = standing;
         }
         let pools = (in_pages(fleet.pool_tokens) / pool.whole_size as f64).max(1.0);
-        // A gateway counts only its own requests. So a tenant that has several streams here is also
-        // taken to have as much in every pool, but for its longest.
+        let crowds =
+            |it: &Evidence| it.streams >= CROWD_STREAMS_MIN || 2.0 * it.pages > pool.size as f64;
+        let crowding = evidence.iter().filter(|(_, it)| crowds(it)).map(|(&it, _)| it).collect();
+        // A gateway counts only its own requests. So a tenant that crowds this pool is also taken to
+        // have as much in every other, but for its longest stream.
         let in_all = evidence.into_iter().map(|(account, it)| {
-            let pages = it.counted.max(it.longest + (it.pages - it.longest) * pools);
-            (account, pages / (here.equal_share(account) * pools))
+            let elsewhere = if crowds(&it) { (it.pages - it.longest) * (pools - 1.0) } else { 0.0 };
+            (account, it.counted.max(it.pages + elsewhere) / (here.equal_share(account) * pools))
         });
         let in_all = BTreeMap::from_iter(in_all);
         if let Some(Applicant { account, pages, .. }) = applicant
@@ -68,7 +77,11 @@ impl Claims {
         {
             here = here.levelled();
         }
-        Self { here, in_all, applicant }
+        Self { here, in_all, crowding, applicant }
+    }
+
+    pub(super) fn is_crowding(&self, account: Account) -> bool {
+        self.crowding.contains(&account)
     }
 
     /// Whether it has at most an equal share of all the pools, the applicant's pages included.
@@ -86,14 +99,15 @@ impl Claims {
 
     /// With no applicant, it is streams that need pages to grow.
     fn must_give_way(&self, holder: Account) -> bool {
-        let Some(Applicant { account, pages, .. }) = self.applicant else {
+        let Some(Applicant { account, pages, may_preempt, .. }) = self.applicant else {
             return !self.is_within_share(holder) && self.here.heavy_hitter() == Some(holder);
         };
         let is_owed = self.is_within_share(account);
         let crowds_it_out = (is_owed || self.here.is_within_level(account, pages as f64))
+            && self.is_crowding(holder)
             && !self.here.is_within_level(holder, 0.0)
             && self.in_all[&holder] > CLEARLY_MORE * self.in_all[&account];
-        (is_owed && !self.is_within_share(holder)) || crowds_it_out
+        may_preempt && ((is_owed && !self.is_within_share(holder)) || crowds_it_out)
     }
 
     fn can_give_way(&self, engine: &impl Engine, stream: &Usage) -> bool {
@@ -104,6 +118,24 @@ impl Claims {
             Phase::Stepping | Phase::HeldBack => true,
         }
     }
+}
+
+/// The stream that gives way when streams have outgrown the pool and no tenant is a heavy hitter: the shortest,
+/// which is the cheapest to move, but not one of a tenant within its share while another's will do. One
+/// that has yet to make a token goes last, since its first may be due.
+pub fn victim_for_growth(engine: &impl Engine, pool: (PoolSpace, &Room)) -> Option<Owner> {
+    let view = ClassView { engine, class: Class::Interactive };
+    let claims = Claims::new(&view, (view.space(pool), pool.1), None);
+    let begun = engine.streams().filter(|it| it.phase != Phase::Arriving);
+    let order = |it: &Usage| {
+        (
+            !it.account.is_batch(),
+            !it.phase.has_a_token(),
+            claims.is_within_share(it.account),
+            it.pages,
+        )
+    };
+    Some(begun.min_by_key(order)?.owner)
 }
 
 /// The next batch stream to give up its pages, to interactive work that is `lacking` so many.

@@ -72,6 +72,8 @@ pub struct Applicant {
     pub account: Account,
     pub standing: Standing,
     pub priority: Priority,
+    /// Whether streams of its class may have to give way to it.
+    pub may_preempt: bool,
     /// With any that are here already, or will be set aside for it.
     pub pages: usize,
     /// What it would add to a step.

@@ -105,7 +105,7 @@ impl Limits {
 
     pub(super) fn applicant(&self, stream: &Stream, priority: Priority) -> Applicant {
         let Usage { account, standing, pages, work, .. } = self.usage(stream);
-        Applicant { account, standing, priority, pages, work }
+        Applicant { account, standing, priority, may_preempt: stream.may_preempt, pages, work }
     }
 
     pub(super) fn usage(&self, stream: &Stream) -> Usage {
@@ -225,9 +225,9 @@ impl<'a> Admitted<'a> {
         victims
     }
 
-    /// Those that are in the batch.
-    pub(super) fn begun(&self) -> impl Iterator<Item = &Stream> {
-        self.streams.iter().copied().filter(|it| it.phase() != Phase::Arriving)
+    /// How many are in the batch.
+    pub(super) fn begun(&self) -> usize {
+        self.streams.iter().filter(|it| it.phase() != Phase::Arriving).count()
     }
 
     /// The streams that must be paused for `new` to have its blocks, and a place in the batch. None if
@@ -241,7 +241,7 @@ impl<'a> Admitted<'a> {
         let lacks_a_place = |it: &Self| it.streams.len() >= it.limits.streams_max;
         let paused = self.take_victims(|it| match lacks_blocks(it) {
             true => victim_for_pages(it, (it.space(), room), Some(applicant)),
-            false => lacks_a_place(it).then(|| victim_for_place(it, applicant.account))?,
+            false => lacks_a_place(it).then(|| victim_for_place(it, applicant))?,
         });
         (!lacks_blocks(&self) && !lacks_a_place(&self)).then_some(paused)
     }

@@ -43,6 +43,8 @@ pub(super) struct Stream {
     pub(super) tokens_to_come: u32,
     /// This worker computes its prompt.
     pub(super) is_own_source: bool,
+    /// Whether streams of its class may have to give way to it.
+    pub(super) may_preempt: bool,
     /// The engine has said that its pages have all come.
     pub(super) has_joined: bool,
     /// Since when steps have left it out, and its turn if it is of a batch request.
@@ -81,6 +83,7 @@ impl Stream {
             shared: 0,
             tokens_to_come: 0,
             is_own_source: false,
+            may_preempt: true,
             has_joined: false,
             held_since: None,
             place: Place::default(),

@@ -72,6 +72,7 @@ fn reservation(attempt: u8, tenant: u8) -> Reserve {
         key: RequestKey([attempt; 16]),
         body: BodyDigest([0; 16]),
         is_own_source: None,
+        preempts_nobody: None,
         tokens: 1,
         blocks: vec![BlockHash([tenant; 16])],
         max_tokens: 100,

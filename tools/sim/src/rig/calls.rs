@@ -29,6 +29,7 @@ pub fn reservation(
         class: None,
         weight: None,
         is_own_source: None,
+        preempts_nobody: None,
         tokens: tokens as u32,
         blocks,
         max_tokens: 1,

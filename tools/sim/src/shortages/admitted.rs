@@ -16,7 +16,7 @@ use crate::faults::Harm;
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// Between two tokens of a stream that is good.
-const GAP_MAX: Duration = Duration::from_millis(500);
+pub(super) const GAP_MAX: Duration = Duration::from_millis(500);
 
 /// The decode worker is killed, and is back at once.
 fn assert_streams_go_on(scenario: Scenario, killed_at_ms: u64) {
@@ -199,6 +199,24 @@ fn a_stream_that_fits_only_one_pool_outlives_a_restart_of_that_worker() {
     let records = scenario.with(4000..4100, Harm::Kill(PREFILL)).until(90_000);
     assert_eq!(records.served(MODEST, 0), 100, "it did not begin");
     assert_eq!(records.0[0].fate(), Fate::Complete, "its stream failed");
+}
+
+/// A pool holds about a dozen streams, so each long one is over an equal share of it.
+#[test]
+fn equal_tenants_seldom_preempt_each_other_in_full_pools() {
+    let mut scenario = fleet(12_500);
+    (scenario.setup.gateways, scenario.setup.decode) = (4, 8);
+    scenario.setup.prefill_pages = 100_000;
+    for (number, at_ms) in (0..).zip(every(80, 500..40_000)) {
+        let luck = baton_model::mix(number) as u32;
+        let ask = ask([5000, 10_000, 20_000, 30_000][luck as usize % 4], 400 + (luck >> 8) % 1200);
+        scenario = scenario.sending(Tenant(((luck >> 20) % 40) as _), ask, [at_ms]);
+    }
+    let records = scenario.until(40_000);
+    records.assert_overloaded();
+    let begun = Vec::from_iter(records.0.iter().filter(|it| it.first_token().is_some()));
+    let paused = begun.iter().filter(|&&it| pause_of([it].into_iter()) > 4 * GAP_MAX).count();
+    assert!(30 * paused <= begun.len(), "{paused} of {} streams stood still", begun.len());
 }
 
 mod known_issues {

@@ -1,7 +1,10 @@
 //! Conversations stay cached while workers are restarted.
 
+use baton_lab::record::Fate;
+
+use super::admitted::GAP_MAX;
 use super::conversations::{Talk, elastic};
-use super::{MODEST, every};
+use super::{HOG, MODEST, ask, every, fleet};
 use crate::Scenario;
 use crate::faults::Harm;
 
@@ -41,4 +44,33 @@ fn a_hand_over_goes_to_another_successor_when_one_dies() {
             .with(10_020..11_000, Harm::Kill(workers[killed]));
         assert_eq!(scenario.until(26_000).hits(TALK), [0, 12], "{killed}");
     }
+}
+
+/// Each has a decode of its own, and no pool holds both.
+#[test]
+fn a_stream_that_could_stay_on_its_draining_worker_preempts_nobody() {
+    for drained in 0..2 {
+        let mut scenario = fleet(1000);
+        (scenario.setup.decode, scenario.setup.prefill_pages) = (2, 100_000);
+        let decode = Vec::from_iter(scenario.setup.receivers())[drained];
+        let records = (scenario.sending(HOG, ask(12_000, 200), [500]))
+            .sending(MODEST, ask(5000, 200), [1000])
+            .with(2000..60_000, Harm::Drain(decode))
+            .until(20_000);
+        assert!(records.0.iter().all(|it| it.fate() == Fate::Complete), "a stream did not end");
+        assert!(records.longest_pause(HOG).max(records.longest_pause(MODEST)) < GAP_MAX);
+    }
+}
+
+/// The pool holds either stream whole, and not both. No worker is left but the one that drains.
+#[test]
+fn a_draining_worker_takes_back_a_stream_that_has_no_other_home() {
+    let mut scenario = fleet(40).sending(MODEST, ask(200, 200), [500, 600]);
+    (scenario.setup.prefill_pages, scenario.setup.is_elastic) = (40, true);
+    for worker in scenario.setup.workers() {
+        scenario = scenario.with(1000..600_000, Harm::Drain(worker));
+    }
+    let records = scenario.until(90_000);
+    assert!(records.0.iter().all(|it| it.fate() == Fate::Complete), "a stream was lost");
+    assert!(records.longest_pause(MODEST) > GAP_MAX, "the pool was not outgrown");
 }

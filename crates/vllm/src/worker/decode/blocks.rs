@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_policy::PoolSpace;
-use baton_policy::decode::{batch_victim_for_pages, victim_for_pages};
+use baton_policy::decode::{batch_victim_for_pages, victim_for_growth, victim_for_pages};
 use baton_protocol::{BLOCK_TOKENS, BlockHash, Class, Failure, Owner, Priority, Refusal, Reply};
 
 use super::Decode;
@@ -169,13 +169,11 @@ impl Decode {
         }
         self.admission.save_room(now, Class::Interactive);
         let victims = self.admitted().take_victims(|it| {
-            let shortest = || {
-                let order = |it: &&Stream| (!it.answer.account.is_batch(), it.tokens());
-                let shortest = it.begun().min_by_key(order)?;
-                (now - since > STARVATION_MAX).then_some(shortest.answer.owner)
-            };
-            let victim = || victim_for_pages(it, (it.space(), &self.room), None).or_else(shortest);
-            (it.space().available < starved.min(it.begun().count())).then(victim)?
+            let pool = (it.space(), &self.room);
+            let shortest =
+                || (now - since > STARVATION_MAX).then(|| victim_for_growth(it, pool))?;
+            let victim = || victim_for_pages(it, pool, None).or_else(shortest);
+            (it.space().available < starved.min(it.begun())).then(victim)?
         });
         self.preempt(now, &victims, outbox);
     }
