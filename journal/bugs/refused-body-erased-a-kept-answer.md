@@ -11,6 +11,6 @@ Keeping the old answer aside instead would have given a record two logs, and cha
 
 **Its cost.** Eight bytes in each record, and the table's rules 4. The old body waits while the successor is undecided, as a third body does.
 
-**What is left.** A body with several choices can still be refused after its first choice has a token, and the kept answer has gone by then.
+**What is left.** A body with several choices can still be refused after its first choice has a token, and the kept answer has gone by then. That needs a body to be admitted as one.
 
 **The tests.** `a_body_that_is_refused_leaves_its_ids_kept_answer`, and `a_kept_answer_goes_once_another_body_has_a_token_or_was_admitted` for the other side.

@@ -61,6 +61,20 @@ fn duplicates_with_choices_that_are_both_refused_leave_their_id_unknown() {
 mod known_issues {
     use super::*;
 
+    /// Its first choice has a token by the time that another is refused.
+    #[test]
+    #[should_panic(expected = "the kept answer has gone")]
+    fn a_refused_body_with_several_choices_leaves_its_ids_kept_answer() {
+        let mut fleet = Fleet::new(&PAIR);
+        let answer = fleet.whole("g0", &chat()).answer();
+        fleet.run(70 * SECOND);
+        let choice = fleet.ask("g0", &chat_of("id", TokenId(10)));
+        fleet.read(choice, 3);
+        fleet.gateways.get_mut("g0").unwrap().handle_sibling_refused(fleet.now, choice);
+        fleet.run(SECOND);
+        assert!(fleet.whole("g1", &chat()).tokens == answer, "the kept answer has gone");
+    }
+
     /// Neither knows that the other is sent nothing.
     #[test]
     #[should_panic(expected = "its ID stayed known")]
