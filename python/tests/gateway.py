@@ -175,6 +175,7 @@ class Stream:
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
     sent_at: float = math.nan
     first_token_at: float = math.nan
+    resumed_at: float = math.inf  # When a resume had its 200, which is all that P5 asks of it.
     # When its cancel was sent, or its deadline came.
     stopped_at: float = math.inf
     ended_at: float = math.nan
@@ -210,6 +211,7 @@ class Stream:
         try:
             with HTTP.stream("POST", url, json=body, headers=headers, timeout=timeout) as response:
                 self.status = response.status_code
+                self.resumed_at = time.time() if self.event_ids else math.inf
                 for line in response.iter_lines():
                     if (data := line.removeprefix("data: ")).startswith("{"):
                         self._take(json.loads(data))
@@ -328,11 +330,12 @@ class Judge:
         stopped = [it for it in streams if it.stopped_at < it.ended_at]
         refused = [it for it in streams if it.error == "busy"]
         begun = [it for it in streams if not math.isnan(it.first_token_at)]
+        answered = [(it.sent_at, min(it.resumed_at, it.first_token_at)) for it in begun]
         failed = [it for it in streams if it.status >= 500]
         for what, limit_s, spans in [
             ("P2, cancel or deadline", 0.2, [(it.stopped_at, it.ended_at) for it in stopped]),
             ("P5, busy", 2, [(it.sent_at, it.ended_at) for it in refused]),
-            ("P5, first token", 5, [(it.sent_at, it.first_token_at) for it in begun]),
+            ("P5, first token", 5, answered),
             ("P5, error in its place", 5, [(it.sent_at, it.ended_at) for it in failed]),
         ]:
             times = [end - start for start, end in spans if not self.control.is_void(start, end)]

@@ -62,8 +62,9 @@ def lies(judge):
     yield "a cancel that outlasts its minute", "C7", next((("conn", c.conn) for c in anew), None), fail("cancelled", 200)
     yield "a conflict with nothing", "R5", whole, fail("conflict", 409)
     yield "a resume that repeats a token", "R1", conn(lambda c: c.after and c.texts and c.start > 7 and not c.answer.stops), lambda record: texts(record)[0].__setitem__(2, "bababa " + texts(record)[0][2])
-    yield "a resume that is refused beside a fault", "R6", conn(lambda c: c.after and c.is_done and c.is_stream and judge.near(c.sent, c.head) and not (
-        judge.is_away(c.gateway, c.sent, c.end) or judge.is_leaving(c.gateway, c.sent, c.end) or judge.is_stalled(c.sent, c.over))), fail("busy", 429)
+    is_served = lambda c: not (judge.is_away(c.gateway, c.sent, c.end) or judge.is_leaving(c.gateway, c.sent, c.end) or judge.is_stalled(c.sent, c.over))
+    troubled = (c for c in judge.conns if c.after and c.is_done and c.is_stream and judge.near(c.sent, c.head) and is_served(c))
+    yield "a resume that is refused beside a fault", "R6", next((("conn", c.conn) for c in troubled), None), fail("busy", 429)
     yield "a late deadline", "P2", conn(lambda c: c.code == "timeout"), delay(0.25)
     yield "a stream that outlives its cancel", "C2", conn(lambda c: c.code == "cancelled" and c.texts and judge.cancels_by_id[c.key][0].status == 200), delay(0.25, -1)
     yield "a cancel that is forgotten", "C3", conn(lambda c: c.status == 499 and not c.after and not c.answer.stops
