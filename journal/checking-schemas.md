@@ -36,3 +36,10 @@ A lazy DFA over a compressed alphabet would have kept `regex-automata`. But it s
 **The cost.** A letter of a string with a pattern or a `format` takes several steps, where a warm DFA took one lookup. An answer may have four times the steps that it had, and twice as many for each byte. The source grew by about 450 lines.
 
 **What stays.** The product of a schema and an answer can still pass the budget, as with 500 rules for each of 500 values. That is now the request's error, and a known issue. To refuse such a schema at once would refuse its short answers, which are served. To have no budget needs a check that runs on another thread.
+
+## The public sets
+
+`python/tests/measure_schemas.py` ran on all of MaskBench at 9a94995b, and on the Test Suite's groups for 2020-12 at 8f7e745e, without its optional ones. [The manual](../docs/grammars.md) has the counts. The first run as calls failed [87 valid instances](bugs/strict-xml-arguments-had-the-wrong-type.md).
+
+The survey first refused one of MaskBench's schemas, for a definition that names itself under a `then`. Its other values were served before, so a loop there is an error only for an answer that enters it. The survey refuses two of the Test Suite's, which have a `$dynamicRef` within an `if`.
+Names that begin alike unblocked only one instance. The other blocked ones were not read again, nor were the calls that arrive as other values.
