@@ -66,12 +66,19 @@ def refuse_fatal_prompts() -> None:
 def _why_fatal(request: Any, config: Any) -> str | None:
     is_gated_delta = hasattr(config.model_config.hf_text_config, "linear_conv_kernel_dim")
     is_short = len(request.prompt_token_ids or ()) == 1
-    if is_short and is_gated_delta and config.device_config.device_type == "cpu":
+    is_cpu = config.device_config.device_type == "cpu"
+    if is_short and is_gated_delta and is_cpu:
         return "on a CPU, this model needs a prompt of at least two tokens"
     # The only check that `AsyncLLM.add_request` makes itself. That one overlooks a count of 0.
     is_scored = getattr(request.sampling_params, "prompt_logprobs", None) is not None
     if is_scored and config.cache_config.kv_sharing_fast_prefill:
         return "with --kv-sharing-fast-prefill, a prompt's log-probabilities would be wrong"
+    # `adapters_on_cpu.py` mends the older model runner, and from 0.35 on vLLM has a check of its own.
+    is_unchecked = config.lora_config and not hasattr(
+        config.lora_config, "validate_prompt_logprobs"
+    )
+    if is_scored and is_cpu and is_unchecked and getattr(config, "use_v2_model_runner", True):
+        return "on a CPU, this vLLM cannot give a prompt's log-probabilities with --enable-lora"
     return None
 
 

@@ -13,6 +13,7 @@ import random
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 from queue import Queue
 from types import FrameType, SimpleNamespace
@@ -23,6 +24,7 @@ from clients import Json
 from fleet import VERSION
 from test_cuts import text
 from toy_engine import BLOCK, Engine, Layer, engines
+from vllm.config import LoRAConfig
 from vllm.lora.request import LoRARequest
 from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.engine.core import EngineCoreProc, EngineShutdownState
@@ -361,6 +363,18 @@ def test_a_prompt_is_not_scored_where_vllm_would_die_of_it(worker: Worker, count
         job = worker.start(text(5), "00" * 16, {"do_remote_decode": True}, prompt_logprobs=count)
     with pytest.raises(Ended, match=r"Rejected.*--kv-sharing-fast-prefill"):
         worker.wait(job, "Staged")
+
+
+def test_a_prompt_is_scored_beside_adapters_on_every_version_that_survives_it(
+    worker: Worker,
+) -> None:
+    with mock.patch.object(
+        worker.links._inputs._processor.vllm_config, "lora_config", LoRAConfig()
+    ):
+        job = worker.start(text(5), "00" * 16, {"do_remote_decode": True}, prompt_logprobs=0)
+    is_fatal = VERSION == "0.34.0"
+    with pytest.raises(Ended, match=r"Rejected.*--enable-lora") if is_fatal else nullcontext():
+        assert worker.wait(job, "Staged")
 
 
 def test_a_prefill_that_cannot_be_cut_may_be_asked_for_a_long_answer() -> None:
