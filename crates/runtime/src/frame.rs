@@ -4,6 +4,7 @@
 //! is skipped, and so is a whole message with a variant that it does not know. A field that the
 //! writer did not know is read as `None`.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,18 +18,50 @@ pub const FRAME_BYTES_MAX: usize = 8 << 20;
 /// Of all this process's links.
 static BAD_FRAMES: AtomicU64 = AtomicU64::new(0);
 static UNKNOWN_MESSAGES: AtomicU64 = AtomicU64::new(0);
+static OVERSIZED_MESSAGES: AtomicU64 = AtomicU64::new(0);
 
 /// What a frame can hold.
 pub trait Frame: Encode<()> + for<'bytes> Decode<'bytes, ()> {}
 
 impl<M: Encode<()> + for<'bytes> Decode<'bytes, ()>> Frame for M {}
 
-pub fn encode_frame(message: &impl Frame, bytes: &mut Vec<u8>) {
+/// A message was not sent, since its reader would have dropped the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a message of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
+pub struct Oversized(pub usize);
+
+/// Appends the message's frame. After an error, `bytes` is as it was.
+pub fn encode_frame(message: &impl Frame, bytes: &mut Vec<u8>) -> Result<(), Oversized> {
     let start = bytes.len();
     bytes.extend_from_slice(&[0; 4]);
     minicbor::encode(message, &mut *bytes).expect("messages are plain data");
-    let length = (bytes.len() - start - 4) as u32;
-    bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    let length = bytes.len() - start - 4;
+    if length > FRAME_BYTES_MAX {
+        bytes.truncate(start);
+        bytes.shrink_to_fit();
+        OVERSIZED_MESSAGES.fetch_add(1, Ordering::Relaxed);
+        return Err(Oversized(length));
+    }
+    bytes[start..start + 4].copy_from_slice(&(length as u32).to_le_bytes());
+    Ok(())
+}
+
+/// How many bytes a value takes in a frame.
+pub fn encoded_bytes(value: &impl Encode<()>) -> usize {
+    struct Counter(usize);
+
+    impl minicbor::encode::Write for Counter {
+        type Error = Infallible;
+
+        fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+            self.0 += bytes.len();
+            Ok(())
+        }
+    }
+
+    let mut counter = Counter(0);
+    minicbor::encode(value, &mut counter).expect("messages are plain data");
+    counter.0
 }
 
 /// The whole messages at the start of `bytes`, and how many bytes they took.
@@ -63,6 +96,8 @@ pub(crate) fn metrics(metrics: &mut Metrics) {
     metrics.counter("bad_frames", help, BAD_FRAMES.load(Ordering::Relaxed));
     let help = "Messages from a later release, which this one has skipped";
     metrics.counter("unknown_messages", help, UNKNOWN_MESSAGES.load(Ordering::Relaxed));
+    let help = "Messages that were not sent, since they were too large for a frame";
+    metrics.counter("oversized_messages", help, OVERSIZED_MESSAGES.load(Ordering::Relaxed));
 }
 
 #[cfg(test)]
@@ -85,7 +120,7 @@ mod tests {
 
     fn frames(messages: &[impl Frame]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        messages.iter().for_each(|message| encode_frame(message, &mut bytes));
+        messages.iter().for_each(|message| encode_frame(message, &mut bytes).unwrap());
         bytes
     }
 

@@ -1,6 +1,7 @@
 //! A link between two nodes: a stream of [frames](crate::frame), in the encrypted records of
 //! [`crate::cipher`].
 
+use std::any::type_name;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -63,18 +64,21 @@ impl Link {
         (Self(Arc::clone(&outbox)), Pump(outbox))
     }
 
-    /// Messages sent in one go leave in one write.
+    /// Messages sent in one go leave in one write. One that is too large for a frame is lost, and the link goes on.
     pub fn send(&self, message: &impl Frame) {
         self.send_within(Duration::ZERO, message);
     }
 
     /// The message waits that long for another to leave with. A write of its own would wake the
     /// peer, which costs both ends more than most messages do.
-    pub fn send_within(&self, delay: Duration, message: &impl Frame) {
+    pub fn send_within<M: Frame>(&self, delay: Duration, message: &M) {
         let Unsent { bytes, due_at } = &mut *self.0.unsent.lock();
         let own = (!delay.is_zero()).then(|| Instant::now() + delay);
-        *due_at = if bytes.is_empty() { own } else { own.min(*due_at) };
-        encode_frame(message, bytes);
+        let all_due_at = if bytes.is_empty() { own } else { own.min(*due_at) };
+        if let Err(error) = encode_frame(message, bytes) {
+            return tracing::error!(kind = type_name::<M>(), %error, "message not sent");
+        }
+        *due_at = all_due_at;
         if bytes.len() > OUTBOX_BYTES_MAX {
             self.0.closed.notify_one();
         }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use baton_runtime::{Link, Purpose, Secret, net};
+use baton_runtime::{FRAME_BYTES_MAX, Link, Purpose, Secret, net};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -32,4 +32,14 @@ async fn messages_that_may_wait_leave_in_order_as_soon_as_one_is_due() {
         link.send_within(never, &3_u8);
         assert_eq!(batches.recv().await.unwrap(), [1, 2, 3]);
     }
+}
+
+#[tokio::test]
+async fn a_message_that_is_too_large_fails_alone() {
+    let (link, mut batches) = link().await;
+    link.send(&1_u8);
+    // CBOR's head of a long string has five bytes.
+    link.send(&"a".repeat(FRAME_BYTES_MAX - 4));
+    link.send(&2_u8);
+    assert_eq!(timeout(Duration::from_secs(10), batches.recv()).await, Ok(Some(vec![1, 2])));
 }

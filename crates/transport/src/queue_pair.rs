@@ -74,7 +74,7 @@ impl QueuePair {
 
     /// The peer finds the message when it next looks, if [`QueuePair::is_flushed`].
     pub(crate) fn post(&mut self, message: &impl Frame) {
-        encode_frame(message, &mut self.unsent);
+        encode_frame(message, &mut self.unsent).expect("a ticket fits in a frame");
         self.flush();
     }
 

@@ -59,8 +59,14 @@ fn a_gateway_counts_as_vllm_does_and_by_tenant_and_no_worker_doubles_it() {
         names.map(str::to_owned).collect()
     };
     // Each node counts its own of these.
-    let own = ["bad_frames", "messages_received", "messages_sent", "unknown_messages"]
-        .map(|it| format!("baton_{it}_total"));
+    let own = [
+        "bad_frames",
+        "messages_received",
+        "messages_sent",
+        "oversized_messages",
+        "unknown_messages",
+    ]
+    .map(|it| format!("baton_{it}_total"));
     assert_eq!(&counters(&gateway) & &counters(&workers.node("decode-0").unwrap()), own.into());
 }
 

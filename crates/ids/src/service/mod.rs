@@ -6,6 +6,7 @@
 
 mod load;
 mod queue;
+mod reads;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -19,7 +20,7 @@ use baton_protocol::table::{
 use self::load::Load;
 use self::queue::{Queue, end_of, skip_to};
 use crate::table::{Entry, Notice, Planted, Settings, Table, UnknownRules};
-use crate::{Forecasts, OF_A_SLOW_OPEN, PIECE_BYTES_MAX, READS_PER_CALL_MAX};
+use crate::{Forecasts, OF_A_SLOW_OPEN};
 
 /// After this long with no entry, a leader that is awake writes one, so that table time passes.
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(50);
@@ -29,9 +30,6 @@ const ELAPSED_MAX: Duration = Duration::from_millis(100);
 
 /// In a second, a replica passes on at most so many cancels to gateways that may not have their IDs.
 const GUESSES_PER_SECOND_MAX: usize = 50_000;
-
-/// The most bytes of all the answers in a reply.
-const READ_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -180,10 +178,7 @@ impl Service {
             }
             Call::Read(id, reads) => {
                 let Some(table) = table.filter(|it| it.id() == id) else { return };
-                let bytes_max = PIECE_BYTES_MAX.min(READ_BYTES_MAX / reads.len().max(1));
-                let reads = reads.into_iter().take(READS_PER_CALL_MAX);
-                let pieces = reads.filter_map(|it| table.read(it, bytes_max));
-                self.reply(caller, Reply::Read(pieces.collect()));
+                self.reply(caller, Reply::Read(reads::answer(table, &reads)));
             }
             Call::Forecast { gateway, tenant, number, forecast, made_at } => {
                 let others =

@@ -102,6 +102,10 @@ impl Answer {
         self.beginning.as_ref().and_then(|it| it.form).is_some_and(|it| it.has_siblings)
     }
 
+    pub(super) fn has_scores(&self) -> bool {
+        self.score_bytes.is_some()
+    }
+
     pub(super) fn bytes_per_token(&self) -> usize {
         TOKEN_BYTES + usize::from(self.logprobs_per_token) * LOGPROB_BYTES
     }

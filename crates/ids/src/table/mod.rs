@@ -274,7 +274,7 @@ impl Table {
     /// The ID's committed tokens.
     pub fn tokens(&self, key: RequestKey) -> impl ExactSizeIterator<Item = TokenId> {
         let answer = self.answer(key).map(|it| it.number).unwrap_or_default();
-        let piece = self.read(Read { key, answer, from: 0 }, usize::MAX);
+        let piece = self.read(Read { key, answer, from: 0 }, usize::MAX, true);
         piece.and_then(|it| packed::unpack(&it.tokens)).unwrap_or_default().into_iter()
     }
 
@@ -282,15 +282,21 @@ impl Table {
         self.records.cancelled.contains(&key)
     }
 
-    /// Gives at least one token if there is one, and otherwise no more than `bytes_max`.
-    pub(crate) fn read(&self, Read { key, answer, from }: Read, bytes_max: usize) -> Option<Piece> {
+    /// Gives at least one token if there is one, and otherwise no more than `bytes_max` of them. The
+    /// first token comes with its prompt's scores, so it is left out unless the reader `takes_scores`.
+    pub(crate) fn read(&self, read: Read, bytes_max: usize, takes_scores: bool) -> Option<Piece> {
+        let Read { key, answer, from } = read;
         let record = self.record(key)?;
         let answer = record.latest().filter(|it| it.number == answer)?;
+        let summary = self.summary_of(record)?;
+        if from == 0 && answer.has_scores() && !takes_scores {
+            return Some(Piece { key, summary, from, tokens: Vec::new(), logprobs: Vec::new() });
+        }
         let ((mut tokens, logprobs), tail) =
             (answer.read(from, bytes_max), self.records.tails.of(answer));
         tokens.extend(tail.tokens_from(from as usize + tokens.len() / TOKEN_BYTES));
         tokens.truncate((bytes_max / TOKEN_BYTES).max(1) * TOKEN_BYTES);
-        Some(Piece { key, summary: self.summary_of(record)?, from, tokens, logprobs })
+        Some(Piece { key, summary, from, tokens, logprobs })
     }
 
     /// The body and the model of the ID's answer, if that has begun.

@@ -1,8 +1,11 @@
 //! How a gateway's tokens get to the table, and back.
 
+use std::collections::BTreeSet;
+
 use baton_ids::{Error, Event, RunId, Settings};
 use baton_protocol::table::{Beginning, Call, Command, Proposal, Reply};
 use baton_protocol::{Finish, Logprob, TokenId};
+use baton_runtime::FRAME_BYTES_MAX;
 
 use crate::fleet::{Fleet, State};
 use crate::log::beginning;
@@ -170,6 +173,34 @@ fn a_prompts_scores_are_committed_and_read_with_its_first_token() {
         fleet.client(0).append(run, &tokens, &logprobs, Some(Finish::Length), 0);
         assert_eq!(fleet.events_after(0, ms(10)).pop(), Some(committed(run, length + 1)));
         assert!(fleet.read_all(1) == (tokens, logprobs));
+    }
+}
+
+#[test]
+fn many_scored_prompts_are_read_in_replies_that_fit_a_frame() {
+    let (mut fleet, scores) = (Fleet::new(3), 1 << 17);
+    let logprobs = vec![Logprob { token: TokenId(1 << 20), value: -1.0 }; scores as usize];
+    let ids = Vec::from_iter((0..12).map(|it| id(&it.to_string())));
+    for &id in &ids {
+        assert_eq!([0, 1].map(|it| fleet.open(it, id, BODY)), [Ok(0); 2]);
+        let run = fleet.client(0).begin_run(id.key, 0, 0).unwrap();
+        fleet.client(0).set_beginning(run, Beginning { scores: Some(scores), ..beginning(1) });
+        fleet.client(0).append(run, &[TokenId(7)], &logprobs, Some(Finish::Length), 0);
+        assert_eq!(fleet.events_after(0, ms(10)).pop(), Some(committed(run, 2)));
+    }
+    let mut unread = BTreeSet::from_iter(ids.iter().map(|it| it.key));
+    while !unread.is_empty() {
+        let (now, mut bytes) = (fleet.now, 0);
+        unread.iter().for_each(|&key| fleet.client(1).read(now, key, 0, 0));
+        for event in fleet.events_after(1, ms(0)) {
+            if let Event::Read { key, tokens, logprobs: read, .. } = event
+                && !tokens.is_empty()
+            {
+                assert!(unread.remove(&key) && read == logprobs);
+                bytes += size_of_val(&read[..]);
+            }
+        }
+        assert!((1..FRAME_BYTES_MAX).contains(&bytes), "a reply has {bytes} bytes");
     }
 }
 

@@ -58,7 +58,7 @@ pub fn messages(bytes: &[u8], offset: usize, change: u8) {
 fn cross<M: Frame + DeserializeOwned + Debug>(bytes: &[u8], offset: usize, change: u8) {
     let Ok(message) = postcard::from_bytes::<M>(bytes) else { return };
     let mut frame = Vec::new();
-    encode_frame(&message, &mut frame);
+    let Ok(()) = encode_frame(&message, &mut frame) else { return };
     let (crossed, _) = decode_frames::<M>(&frame).expect("it was just encoded");
     assert_eq!(format!("{crossed:?}"), format!("{:?}", [message]));
     let offset = offset % frame.len();
@@ -69,7 +69,7 @@ fn cross<M: Frame + DeserializeOwned + Debug>(bytes: &[u8], offset: usize, chang
 fn round_trip<M: Frame>(bytes: &[u8]) {
     let encode = |messages: &[M]| {
         let mut bytes = Vec::new();
-        messages.iter().for_each(|message| encode_frame(message, &mut bytes));
+        messages.iter().for_each(|message| encode_frame(message, &mut bytes).expect("it is small"));
         bytes
     };
     let Ok((messages, used)) = decode_frames::<M>(bytes) else { return };
