@@ -49,6 +49,21 @@ fn a_request_that_is_paused_before_its_open_returns_delivers_only_what_is_commit
     assert_eq!(fleet.read_all(resume).answer(), answer);
 }
 
+#[test]
+fn answers_with_logprobs_stop_growing_while_they_are_paused() {
+    let mut fleet = fleet_with_a_small_gateway();
+    let long = |id| Chat { max_tokens: 100, ..heavy(id, Class::Interactive) };
+    let clients = ["one", "two", "three", "four"].map(|id| fleet.ask("g0", &long(id)));
+    while fleet.clients.values().all(|it| it.ending.is_none()) {
+        fleet.run(STEP);
+    }
+    // The first to end had paid in advance. The others had to wait for it.
+    let mut lengths = clients.map(|it| fleet.clients[&it].tokens.len());
+    lengths.sort();
+    assert!(lengths[..3].iter().sum::<usize>() * 4000 < MEMORY_BYTES, "they have {lengths:?}");
+    clients.into_iter().for_each(|it| assert_eq!(fleet.read_all(it).answer().len(), 100));
+}
+
 /// The fleet checks every token that is delivered against the table.
 #[test]
 fn whenever_memory_is_short_and_the_table_is_slow_each_id_has_one_answer() {
