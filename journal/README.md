@@ -86,6 +86,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [One limit of tokens a minute, through many gateways](token-limits.md)
 - [Manifests for a real model, and a real API server to check them](kubernetes-manifests.md)
 - [A usage log to bill from](usage-log.md)
+- [Usage log: a bill stays in the ID table until its line is on disk](bills-in-the-table.md)
 - [A wire format that releases can share](wire-format.md)
 - [HTTP/2 grew past its limits within one poll](http2-growth-in-one-poll.md)
 - [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)

@@ -18,9 +18,9 @@ const ENVELOPE_BYTES: usize = 32;
 
 /// One connection's. Dropping it ends its lines in the usage log, and gives the limit back what was not written.
 pub(crate) struct Tally {
-    pub(crate) choices: SmallVec<[Choice; 1]>,
-    /// `None` without a usage log.
+    /// `None` without a usage log. It is dropped first, since each [`Count`] then waits for its last line.
     pub(crate) meter: Option<Meter>,
+    pub(crate) choices: SmallVec<[Choice; 1]>,
 }
 
 pub(crate) struct Choice {
@@ -81,7 +81,7 @@ impl Receipt {
             written.place = written.place.max(to);
             if let Some(meter) = &mut meter {
                 meter.advance(choice, to);
-                written.note_billed(to);
+                written.note_billed(meter, to);
             }
         }
         // The prompt counts with the first choice's first token, whichever choice is written first.

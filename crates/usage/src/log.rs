@@ -4,9 +4,9 @@
 //! one ever waits for the disk, and it holds no lock meanwhile. A line leaves the buffer once it is
 //! synced. The buffer takes every line even when it is full: it is new requests that must stop.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -35,8 +35,9 @@ pub struct UsageLog(Arc<Shared>);
 
 struct Shared {
     state: Mutex<State>,
-    /// Those in the queue, and those that are being stored.
-    lines_waiting: AtomicUsize,
+    /// How many lines have ever been queued, and how many of them are on disk.
+    lines_made: AtomicU64,
+    lines_stored: AtomicU64,
     lines_max: usize,
 }
 
@@ -46,6 +47,8 @@ struct State {
     open: BTreeMap<u64, Arc<Connection>>,
     /// When each is to be read next, soonest first. Some have ended since.
     due: VecDeque<(Instant, u64)>,
+    /// Those to be read just before the next write. So a stalled disk makes them no lines.
+    hurried: BTreeSet<u64>,
     queue: VecDeque<Reading>,
     disk: Disk,
 }
@@ -62,8 +65,9 @@ impl UsageLog {
     /// Opens the file, or creates it. `process` is a name that no other run of a gateway has.
     pub fn open(path: &Path, gateway: &str, process: &str, lines_max: usize) -> io::Result<Self> {
         let mut file = LogFile::open(path)?;
-        let (state, lines_waiting) = (Mutex::default(), AtomicUsize::new(0));
-        let shared = Arc::new(Shared { state, lines_waiting, lines_max });
+        let (lines_made, lines_stored) = (AtomicU64::new(0), AtomicU64::new(0));
+        let shared =
+            Arc::new(Shared { state: Mutex::default(), lines_made, lines_stored, lines_max });
         let (gateway, process) = (gateway.to_owned(), process.to_owned());
         repeat("usage-clock", Arc::downgrade(&shared), |it| while it.read_due(Instant::now()) {})?;
         repeat("usage-disk", Arc::downgrade(&shared), move |it| {
@@ -84,7 +88,17 @@ impl UsageLog {
 
     /// How many lines are not yet on disk.
     pub fn lines_waiting(&self) -> usize {
-        self.0.lines_waiting.load(Relaxed)
+        let stored = self.lines_stored();
+        (self.lines_made() - stored) as usize
+    }
+
+    /// Every line so far is on disk once [`Self::lines_stored`] has reached this.
+    pub fn lines_made(&self) -> u64 {
+        self.0.lines_made.load(SeqCst)
+    }
+
+    pub fn lines_stored(&self) -> u64 {
+        self.0.lines_stored.load(SeqCst)
     }
 
     /// What an operator should know, if the disk is not keeping up.
@@ -121,8 +135,14 @@ impl UsageLog {
         connection
     }
 
+    /// Gives the connection a line in the next write.
+    pub(crate) fn hurry(&self, number: u64) {
+        self.0.state.lock().hurried.insert(number);
+    }
+
     pub(crate) fn end(&self, number: u64, outcome: &'static str) {
         let mut state = self.0.state.lock();
+        state.hurried.remove(&number);
         if let Some(connection) = state.open.remove(&number) {
             self.0.push(&mut state, Reading::take(&connection, Event::End, Some(outcome)));
         }
@@ -132,7 +152,7 @@ impl UsageLog {
 impl Shared {
     fn push(&self, state: &mut State, reading: Reading) {
         state.queue.push_back(reading);
-        self.lines_waiting.fetch_add(1, Relaxed);
+        self.lines_made.fetch_add(1, SeqCst);
     }
 
     /// Makes a batch of the lines that are due. Returns whether more may be.
@@ -154,6 +174,14 @@ impl Shared {
     /// Stores a batch of lines, however many tries that takes. Returns whether more may be waiting.
     fn store_batch(&self, file: &mut LogFile, gateway: &str, process: &str) -> bool {
         let mut state = self.state.lock();
+        while state.queue.len() < BATCH_LINES_MAX
+            && let Some(number) = state.hurried.pop_first()
+        {
+            if let Some(connection) = state.open.get(&number) {
+                let reading = Reading::take(connection, Event::Progress, None);
+                self.push(&mut state, reading);
+            }
+        }
         let lines = state.queue.len().min(BATCH_LINES_MAX);
         if lines == 0 {
             return false;
@@ -175,7 +203,7 @@ impl Shared {
         if matches!(earlier, Disk::Failing(_)) {
             tracing::info!("the usage log is being written again");
         }
-        self.lines_waiting.fetch_sub(lines, Relaxed);
+        self.lines_stored.fetch_add(lines as u64, SeqCst);
         lines == BATCH_LINES_MAX
     }
 }

@@ -18,13 +18,25 @@ struct Rest {
     request: Option<Request>,
     origin: Option<Origin>,
     outcome: &'static str,
+    is_unlogged: bool,
 }
 
 impl Meter {
     pub fn new(log: &UsageLog, request: Request) -> Self {
-        let rest =
-            Rest { log: log.clone(), request: Some(request), origin: None, outcome: "closed" };
+        let rest = Rest {
+            log: log.clone(),
+            request: Some(request),
+            origin: None,
+            outcome: "closed",
+            is_unlogged: false,
+        };
         Self { connection: None, rest: Box::new(rest) }
+    }
+
+    /// Says whether the answer is served without the ID table, so that only its own lines can bill it.
+    pub fn unlogged(mut self, is_unlogged: bool) -> Self {
+        self.rest.is_unlogged = is_unlogged;
+        self
     }
 
     /// It must be given before the first token.
@@ -42,6 +54,17 @@ impl Meter {
             }
             None => self.begin(choice, place),
         }
+    }
+
+    /// Has the place so far outlive this process. An unlogged answer gets a line for that. Any other
+    /// returns its name, under which the caller must tell the ID table.
+    pub fn checkpoint(&self) -> Option<u64> {
+        let connection = self.connection.as_ref()?;
+        if self.rest.is_unlogged {
+            self.rest.log.hurry(connection.number);
+            return None;
+        }
+        Some(connection.origin.answer)
     }
 
     /// Begins to load the count that the next token will change.

@@ -14,8 +14,8 @@ spec:
   template:
     {{- include "baton.metadata" $labels | nindent 4 }}
     spec:
-      # The delay, the drain, and time to release its lease and to finish its usage log.
-      terminationGracePeriodSeconds: 330
+      # The delay, the drain, and time to release its lease. It waits as long again for a usage log's disk.
+      terminationGracePeriodSeconds: {{ if $logSize }}620{{ else }}330{{ end }}
       {{- include "baton.spread" $labels | nindent 6 }}
       {{- include "baton.pod" true | nindent 6 }}
       {{- if $isReal }}

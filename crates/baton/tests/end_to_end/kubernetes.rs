@@ -150,6 +150,21 @@ fn the_manifests_fit_the_schemas_of_kubernetes() {
 }
 
 #[test]
+fn a_gateway_has_the_time_to_drain_and_then_to_wait_for_its_usage_logs_disk() {
+    if lacks_helm() {
+        return;
+    }
+    let pod = &spec_of("baton-gateway")["template"]["spec"];
+    let value = |flag| {
+        list(&pod["containers"][0]["args"]).find_map(|it| it.as_str()?.strip_prefix(flag)).unwrap()
+    };
+    let seconds = |flag| value(flag).trim_end_matches('s').parse::<u64>().unwrap();
+    assert!(value("--usage-log=").ends_with(".jsonl"));
+    let needed = seconds("--drain-delay=") + 2 * seconds("--drain-timeout=") + 15;
+    assert!(pod["terminationGracePeriodSeconds"].as_u64() >= Some(needed));
+}
+
+#[test]
 fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
     if lacks_helm() {
         return;

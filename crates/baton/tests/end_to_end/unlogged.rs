@@ -1,5 +1,9 @@
 //! Requests with no ID, at a gateway that cannot reach the ID table.
 
+use std::fs;
+
+use tempfile::NamedTempFile;
+
 use crate::support::stage::{Stage, assert_normal};
 use crate::support::{Chat, ENDLESS, Lone, Relay, Reply, Table, wait_until};
 
@@ -51,6 +55,22 @@ fn only_an_answer_that_is_not_logged_says_that_it_cannot_be_resumed() {
     for gateway in [&island.well, &island.cut_off] {
         assert_eq!(gateway.api().open(&whole).header(RESUMABLE), None);
     }
+}
+
+#[test]
+fn an_unlogged_answer_gets_usage_lines_as_it_goes_since_no_table_can_bill_it() {
+    let (stage, log) = (Stage::sampled(Table::start("")), NamedTempFile::new().unwrap());
+    let (relays, ids) = stage.relays_to_table();
+    let gateway = stage.start_with("a", &format!("{ids} --usage-log {}", log.path().display()));
+    assert_normal(&gateway);
+    relays.iter().for_each(|relay| relay.cut(true));
+    let chat = Chat::sampled(1, 100).without("x-request-id");
+    let reply = gateway.api().open(&chat);
+    assert_eq!(reply.header(RESUMABLE), Some("false"));
+    chat.assert_answered(&reply.answer());
+    let lines = || fs::read_to_string(&log).unwrap();
+    wait_until("its last line", || lines().contains(r#""event":"end""#));
+    assert!(lines().matches(r#""event":"progress""#).count() > 1, "{}", lines());
 }
 
 #[test]

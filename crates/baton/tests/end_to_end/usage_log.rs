@@ -419,6 +419,25 @@ fn a_limit_on_the_size_of_files_cuts_no_stream_and_loses_no_line() {
 }
 
 #[test]
+fn answers_that_have_ended_are_billed_though_their_gateway_dies_with_their_lines_unsynced() {
+    let logs = Logs::new();
+    let fleet = start(&format!("--decode 1 {}", logs.flag()));
+    let pid = Pid::from_raw(fleet.node("gateway-0").unwrap().pid.cast_signed());
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    // A place is reported once in eight tokens, from the first.
+    let api = gateway(&fleet, 0);
+    api.assert_answers(&Chat::new(1, 41));
+    api.assert_answers(&Chat::new(1, 30).with("stream", false));
+    // It is billed nothing, and its commits come after those reports.
+    let late = Chat::new(1, ENDLESS).with("stream", false).header("x-request-timeout-ms", "500");
+    assert_eq!(api.ask(&late).ending, "timeout");
+    assert_eq!(logs.text(), "");
+    crash(&fleet, "gateway-0");
+    logs.wait_for_ends(2);
+    assert_eq!([&logs.total()["requests"], &logs.total()["answer_tokens"]], [2, 71]);
+}
+
+#[test]
 fn sigquit_to_baton_up_ends_each_open_connection_in_the_log() {
     let logs = Logs::new();
     let fleet = start(&format!("--decode 1 {}", logs.flag()));

@@ -122,6 +122,7 @@ impl ShardClient {
             let is_kept = hold.answer.is_some() && (hold.was_admitted || has_committed);
             let was_admitted = is_kept && !hold.is_withdrawn;
             self.submit(now, Command::Close { slot: hold.slot, was_admitted }, Purpose::Nothing);
+            self.bills.note_closed(key);
         }
         true
     }
@@ -173,7 +174,22 @@ impl ShardClient {
     ) {
         self.observe(now);
         if self.is_answering(now) {
-            self.submit(now, Command::Delivered { key, name, tokens }, Purpose::Nothing);
+            let delivered = Command::Delivered { key, name, tokens, is_billed: None };
+            self.submit(now, delivered, Purpose::Nothing);
+        }
+    }
+
+    pub(super) fn note_billed(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        name: StreamId,
+        tokens: u32,
+    ) {
+        self.observe(now);
+        if self.is_answering(now) && self.bills.report(key, name, tokens) {
+            let delivered = Command::Delivered { key, name, tokens, is_billed: Some(true) };
+            self.submit(now, delivered, Purpose::Nothing);
         }
     }
 }

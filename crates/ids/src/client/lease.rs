@@ -12,6 +12,9 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A new table is asked more often, so that the gateway's status soon shows that it is confirmed.
 const RESTRICTED_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The interval while there are logged bills to report, so that the table keeps few.
+const REPORTING_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Debug)]
 pub(super) struct Lease {
     pub(super) stage: Stage,
@@ -61,6 +64,13 @@ impl Lease {
     /// Makes a renewal due, unless one is on its way.
     pub(super) fn hurry(&mut self) {
         self.renew_at = self.renew_at.map(|_| Duration::ZERO);
+    }
+
+    /// Brings the next renewal forward, unless one is on its way.
+    pub(super) fn renew_soon(&mut self) {
+        if let (Some(renew_at), Some((since, _))) = (self.renew_at, self.term) {
+            self.renew_at = Some(renew_at.min(since + REPORTING_RENEWAL_INTERVAL));
+        }
     }
 
     /// Whether to renew now. If so, no other renewal is due until that one is acknowledged.

@@ -15,6 +15,7 @@
 //! | [`runs`] | the tokens on their way to the table |
 //! | [`barred`] | the IDs that it has lately seen cancelled |
 //! | [`answers`] | the cancels whose answers are yet to be written |
+//! | [`bills`] | the IDs whose usage lines are not yet on disk |
 //! | [`waits`] | deadlines, and when to ask again |
 //!
 //! A shard opens and closes IDs in [`holds`], and cancels them in [`cancels`]. [`asking`] has how it
@@ -23,6 +24,7 @@
 mod answers;
 mod asking;
 mod barred;
+mod bills;
 mod cancel_window;
 mod cancels;
 mod clock;
@@ -295,9 +297,34 @@ impl Client {
         self.shard_mut(key).read(now, key, from, bytes);
     }
 
-    /// Tells the table, if that answers, that a client has been sent so many tokens of the answer with that name.
+    /// Tells the table, if that answers, that a tenant's limit has counted so many tokens of the answer with that name.
     pub fn note_delivered(&mut self, now: Duration, key: RequestKey, name: StreamId, tokens: u32) {
         self.shard_mut(key).note_delivered(now, key, name, tokens);
+    }
+}
+
+/// Bills. The table keeps each until its line is on disk, and gives a dead gateway's to another.
+impl Client {
+    /// A connection of that ID may get usage lines. [`Self::end_bill`] must follow.
+    pub fn begin_bill(&mut self, key: RequestKey) {
+        self.shard_mut(key).bills.begin(key);
+    }
+
+    /// Tells the table, if that answers, that such a connection has been written so many tokens of the
+    /// answer with that name. An [append](Self::append) says the same for less.
+    pub fn note_billed(&mut self, now: Duration, key: RequestKey, name: StreamId, tokens: u32) {
+        self.shard_mut(key).note_billed(now, key, name, tokens);
+    }
+
+    /// The connection's last line is on disk, or it has none.
+    pub fn end_bill(&mut self, key: RequestKey) {
+        self.shard_mut(key).bills.end(key);
+    }
+
+    /// The gateway has a usage log, with the lines of every [`Event::Unbilled`] so far on disk. It is
+    /// given none until it says so, nor more until it says so again.
+    pub fn take_bills(&mut self) {
+        self.shards.iter_mut().for_each(|it| it.bills.note_given_are_logged());
     }
 }
 

@@ -10,6 +10,7 @@ use baton_protocol::table::{
 
 use super::answers::Answers;
 use super::barred::Barred;
+use super::bills::Bills;
 use super::clock::Clock;
 use super::events::Events;
 use super::hold::Hold;
@@ -52,6 +53,7 @@ pub(super) struct ShardClient {
     pub(super) waits: Waits,
     pub(super) turns: Turns,
     pub(super) answers: Answers,
+    pub(super) bills: Bills,
     pub(super) clock: Clock,
     pub(super) pauses: Pauses,
     ticked_at: Duration,
@@ -88,6 +90,7 @@ impl ShardClient {
             waits: Waits::default(),
             turns: Turns::default(),
             answers: Answers::default(),
+            bills: Bills::default(),
             clock: Clock::default(),
             pauses: Pauses::default(),
             ticked_at: Duration::ZERO,
@@ -295,13 +298,21 @@ impl ShardClient {
         let Some(number) = self.session.as_ref().map(Session::next_number) else { return };
         if self.answers.has_reports() {
             self.lease.hurry();
+        } else if self.bills.has_reports() {
+            self.lease.renew_soon();
         }
         if self.lease.begin_renewal(now) {
-            let renew = Command::Renew(self.answers.take_reports());
+            let renew =
+                Command::Renew(self.answers.take_reports(), Some(self.bills.take_reports()));
             self.submit(now, renew, Purpose::Renewal(now, number));
         }
         if self.lease.stage == Stage::Leaving && self.waits.wake_at().is_none() {
             self.lease.stage = Stage::Releasing;
+            // Otherwise another gateway would write again what this one has just logged.
+            if self.bills.has_reports() {
+                let renew = Command::Renew(Vec::new(), Some(self.bills.take_last_reports()));
+                self.submit(now, renew, Purpose::Nothing);
+            }
             self.submit(now, Command::Release(self.id), Purpose::Nothing);
         }
     }
@@ -317,6 +328,7 @@ impl ShardClient {
             self.hear_of_revocation(now, key, number);
         }
         for unbilled in renewal.unbilled {
+            self.bills.note_given();
             self.events.push(Event::Unbilled(Box::new(unbilled)));
         }
     }

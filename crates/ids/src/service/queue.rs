@@ -40,7 +40,7 @@ enum Urgency {
 impl Urgency {
     fn of(command: &Command) -> Self {
         match command {
-            Command::Cancel { .. } | Command::Renew(_) => Self::Cancel,
+            Command::Cancel { .. } | Command::Renew(..) => Self::Cancel,
             Command::Append(_) => Self::Append,
             _ => Self::Other,
         }

@@ -8,8 +8,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::RequestKey;
-use baton_protocol::table::{Append, Appends, LeaseId, Outcome, Rejection, StreamId};
+use baton_protocol::table::{Append, Appends, LeaseId, Outcome, Rejection};
 use baton_runtime::{prefetch, prefetch_bytes};
 use smallvec::SmallVec;
 
@@ -70,16 +69,6 @@ impl Table {
             }
         }
         Outcome::Appended(rejected)
-    }
-
-    pub(super) fn note_delivered(&mut self, key: RequestKey, name: StreamId, tokens: u32) {
-        let answer = self.records.find(key).and_then(|it| self.records.at_mut(it).answer.as_mut());
-        let is_named = |it: &&mut Answer| it.beginning.as_ref().is_some_and(|it| it.name == name);
-        match answer.filter(is_named) {
-            Some(answer) if self.head.settings.has_beginnings() => answer.note_counted(tokens),
-            Some(answer) => answer.note_delivered(tokens),
-            None => {}
-        }
     }
 }
 

@@ -16,6 +16,9 @@ pub(crate) const RULES: u32 = 4;
 /// From these rules on, a table that has [gone back](super::setbacks) is restricted.
 const RULES_WITH_SETBACKS: u32 = 4;
 
+/// From these rules on, a lease keeps [a bill](super::bills) until its line is on disk.
+const RULES_WITH_KEPT_BILLS: u32 = 4;
+
 /// From these rules on, no tenant can take the last of the [room](super::room), and the disks limit the oldest log.
 const RULES_WITH_RESERVES: u32 = 2;
 
@@ -113,6 +116,10 @@ impl Settings {
 
     pub(super) fn has_setbacks(&self) -> bool {
         self.rules >= RULES_WITH_SETBACKS
+    }
+
+    pub(super) fn keeps_bills(&self) -> bool {
+        self.rules >= RULES_WITH_KEPT_BILLS
     }
 
     pub(super) fn has_scores(&self) -> bool {

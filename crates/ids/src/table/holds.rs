@@ -139,6 +139,9 @@ impl Table {
     pub(super) fn close(&mut self, lease: LeaseId, slot: Slot, was_admitted: bool) {
         let now = self.head.now;
         if let Some(place) = self.live_lease(lease).and_then(|it| it.held.remove(slot)) {
+            let record = self.records.at_mut(place);
+            let (key, bill) = (record.key, record.unbilled_by(lease, slot));
+            self.keep_bill(lease, key, bill);
             self.records.close(now, place, (lease, slot), was_admitted);
         }
     }

@@ -7,6 +7,7 @@ use baton_protocol::RequestKey;
 use baton_protocol::table::{Batch, Lessee, Outcome, Slot, Unbilled};
 use minicbor::{Decode, Encode};
 
+use super::bills::Bills;
 use super::records::Place;
 use crate::WINDOW;
 
@@ -26,6 +27,9 @@ pub(super) struct Lease {
     /// The cancels whose 200 it may yet write, by their numbers.
     #[n(5)]
     pub(super) unanswered: BTreeMap<u64, RequestKey>,
+    /// None unless its gateway says how far its usage log has got.
+    #[n(6)]
+    pub(super) bills: Option<Bills>,
     /// An index of the records. A copy works it out again.
     #[cbor(skip)]
     pub(super) held: Held,
@@ -40,6 +44,7 @@ impl Lease {
             expires_at,
             outcomes: Outcomes::default(),
             unanswered: BTreeMap::new(),
+            bills: None,
             held: Held::default(),
         }
     }

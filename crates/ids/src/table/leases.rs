@@ -3,15 +3,13 @@
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::table::{LeaseId, Lessee, Order, Outcome, Renewal, Reply};
+use baton_protocol::table::{Billing, LeaseId, Lessee, Order, Outcome, Renewal, Reply};
 
 use super::lease::Lease;
 use super::{Notice, Table};
 
 /// How many missed cancels a renewal names.
 const CANCELS_PER_RENEWAL_MAX: usize = 4096;
-
-const UNBILLED_PER_RENEWAL_MAX: usize = 1024;
 
 /// An ended lease is remembered for so long, so that a late copy of its `Acquire` does not begin it again.
 pub(super) const ENDED_LEASE_MEMORY: Duration = Duration::from_secs(3600);
@@ -31,7 +29,7 @@ impl Table {
         if lease.has_ended { Reply::LeaseEnded(self.id) } else { Reply::Acquired(self.id) }
     }
 
-    pub(super) fn renew(&mut self, id: LeaseId) -> Outcome {
+    pub(super) fn renew(&mut self, id: LeaseId, billing: Option<Billing>) -> Outcome {
         let (now, lasts) = (self.head.now, self.head.settings.lease);
         let Some(lease) = self.live_lease(id) else { return Outcome::Conflict };
         // Its gateway may not hear that leases have become shorter.
@@ -40,14 +38,13 @@ impl Table {
         let cancelled = Vec::from_iter(lease.held.cancelled().take(CANCELS_PER_RENEWAL_MAX));
         let others = self.live_leases().filter(|&(other, _)| other != id && seat.is_some());
         let predecessors = others.filter(|(_, it)| it.lessee.seat == seat).map(|(id, _)| id);
-        let unbilled = self.unbilled.len().min(UNBILLED_PER_RENEWAL_MAX);
         Outcome::Renewed(Box::new(Renewal {
             lasts,
             predecessors: predecessors.collect(),
             cancelled: cancelled.into_iter().map(|it| self.records.at(it).key).collect(),
             restrictions: self.restrictions(),
             time: now,
-            unbilled: self.unbilled.drain(..unbilled).collect(),
+            unbilled: self.exchange_bills(id, billing),
         }))
     }
 
@@ -68,7 +65,10 @@ impl Table {
         (lease.has_ended, lease.expires_at) = (true, now + ENDED_LEASE_MEMORY);
         let (outcomes, held) = (mem::take(&mut lease.outcomes), mem::take(&mut lease.held));
         let unanswered = mem::take(&mut lease.unanswered);
-        self.unbilled.extend(outcomes.into_unbilled());
+        match lease.bills.take() {
+            Some(bills) => self.unbilled.extend(bills.into_unbilled()),
+            None => self.unbilled.extend(outcomes.into_unbilled()),
+        }
         for (slot, place) in held.iter() {
             self.unbilled.extend(self.records.at_mut(place).unbilled_by(id, slot));
             self.records.close(now, place, (id, slot), true);

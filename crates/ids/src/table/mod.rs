@@ -6,6 +6,7 @@
 //! | [`holds`] | opening and closing an ID |
 //! | [`appends`] | which append wins |
 //! | [`tails`] | a running answer's last few tokens |
+//! | [`bills`] | what a gateway's usage log may lack |
 //! | [`cancels`] | when a cancel is confirmed |
 //! | [`records`] | finding a [`record`], and forgetting it |
 //! | [`room`] | who may use how much memory |
@@ -19,6 +20,7 @@
 mod ages;
 mod answer;
 mod appends;
+mod bills;
 mod cancels;
 mod copy;
 mod entry;
@@ -66,7 +68,7 @@ pub struct Table {
     head: Head,
     leases: BTreeMap<LeaseId, Lease>,
     records: Records,
-    /// They wait for the next gateway that renews its lease.
+    /// They wait for the next renewal of a gateway that has a usage log.
     unbilled: VecDeque<Unbilled>,
     /// By their readers.
     views: BTreeMap<usize, View>,
@@ -147,6 +149,9 @@ impl Table {
         if before.has_beginnings() && !settings.has_beginnings() {
             self.forget_beginnings();
         }
+        if before.keeps_bills() && !settings.keeps_bills() {
+            self.forget_kept_bills();
+        }
         self.head.confirms_cancels_at.get_or_insert(settings.lease);
         self.records.expire(earlier, now, settings);
         self.expire_leases(notices);
@@ -206,12 +211,14 @@ impl Table {
             Command::Cancel { id, number, late_by } => {
                 return self.cancel(lease, id, number, late_by.unwrap_or_default(), notices);
             }
-            Command::Renew(answered) => {
+            Command::Renew(answered, billing) => {
                 answered.into_iter().for_each(|it| self.end_answer(lease, it));
-                return self.renew(lease);
+                return self.renew(lease, billing);
             }
             Command::Close { slot, was_admitted } => self.close(lease, slot, was_admitted),
-            Command::Delivered { key, name, tokens } => self.note_delivered(key, name, tokens),
+            Command::Delivered { key, name, tokens, is_billed } => {
+                self.note_delivered(lease, (key, name), tokens, is_billed == Some(true));
+            }
             Command::Release(ended) => self.end_lease(ended, notices),
         }
         Outcome::Done

@@ -157,8 +157,12 @@ impl Lone {
 
     fn first_commands(part: u64) -> Vec<Command> {
         let cancel = Command::Cancel { id: id(part, "cancelled"), number: Some(11), late_by: None };
-        let delivered =
-            Command::Delivered { key: id(part, "ended").key, name: StreamId(4), tokens: 2 };
+        let delivered = Command::Delivered {
+            key: id(part, "ended").key,
+            name: StreamId(4),
+            tokens: 2,
+            is_billed: None,
+        };
         let ended = answer(1, id(part, "ended"), Some(Finish::Stop));
         [&answer(0, id(part, "running"), None)[..], &ended, &[close(1), delivered, cancel]].concat()
     }
@@ -260,9 +264,9 @@ fn assert_whole(root: &Path) {
             Outcome::Conflict,
         ];
         assert_eq!(lone.execute(part, outcomes.len() as u64, commands).unwrap(), expected);
-        assert_eq!(lone.execute(part + 1, 3, vec![Command::Renew(Vec::new())]), None);
+        assert_eq!(lone.execute(part + 1, 3, vec![Command::Renew(Vec::new(), None)]), None);
     }
-    let outcomes = lone.execute(1, 3, vec![Command::Renew(Vec::new())]).unwrap();
+    let outcomes = lone.execute(1, 3, vec![Command::Renew(Vec::new(), None)]).unwrap();
     let [Outcome::Renewed(renewal)] = &outcomes[..] else { panic!("{outcomes:?}") };
     assert_eq!(renewal.unbilled, PARTS.map(|_| Unbilled { beginning: beginning(), delivered: 1 }));
 }

@@ -95,7 +95,7 @@ fn what_only_a_limit_has_counted_is_not_billed() {
     let (mut log, a) = (Log::lasting(), id("a"));
     log.run(1, open(a, BODY));
     log.run(1, first(a, 0, &[7, 8, 9]).into());
-    log.run(2, Delivered { key: a.key, name: StreamId(7), tokens: 3 });
+    log.run(2, Delivered { key: a.key, name: StreamId(7), tokens: 3, is_billed: None });
     log.run(3, Release(lease(1)));
     assert_eq!((log.renew(2).unbilled, log.table.summary(a.key).unwrap().delivered), (vec![], 3));
 }

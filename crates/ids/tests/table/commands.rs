@@ -63,7 +63,7 @@ fn a_silent_gateway_holds_up_only_its_own_ids_and_only_for_its_lease() {
     log.pass(LEASE - ms(1));
     log.renew(2);
     log.check([(0, 2, cancel(a), Waiting), (1, 2, cancel(a), Done)]);
-    assert_eq!(log.run(1, Renew(Vec::new())), None);
+    assert_eq!(log.run(1, Renew(Vec::new(), None)), None);
     assert_eq!(log.told.pop(), Some((1, Reply::LeaseEnded(TABLE))));
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use baton_ids::{Cursor, Entry, Output, Settings};
 use baton_protocol::table::{
-    Append, Batch, Call, Command, Extras, Hint, Id, Open, Order, Proposal, Read, Reply, Slot,
-    StreamId,
+    Append, Batch, Billing, Call, Command, Extras, Hint, Id, Open, Order, Proposal, Read, Reply,
+    Slot, StreamId,
 };
 use baton_protocol::{CallerId, Finish, NodeId, RequestKey};
 
@@ -65,8 +65,19 @@ impl Draws {
             }),
             2 => Command::Close { slot, was_admitted: number == 0 },
             3 => Command::Cancel { id, number: Some(number), late_by: Some(self.time()) },
-            4 => Command::Delivered { key: id.key, name: StreamId(1), tokens: number as u32 },
-            5 => Command::Renew(vec![number, number]),
+            4 => Command::Delivered {
+                key: id.key,
+                name: StreamId(1),
+                tokens: number as u32,
+                is_billed: self.one_of(&[None, Some(true)]),
+            },
+            5 => {
+                let log = Billing::Log { logged: vec![id.key], takes_bills: number == 0 };
+                Command::Renew(
+                    vec![number, number],
+                    self.one_of(&[None, Some(Billing::NoLog), Some(log)]),
+                )
+            }
             _ => self.odd_append(log),
         }
     }

@@ -70,7 +70,7 @@ impl Log {
     }
 
     pub fn renew(&mut self, gateway: u64) -> Renewal {
-        match self.run(gateway, Command::Renew(Vec::new())) {
+        match self.run(gateway, Command::Renew(Vec::new(), None)) {
             Some(Outcome::Renewed(renewal)) => *renewal,
             other => panic!("{other:?}"),
         }

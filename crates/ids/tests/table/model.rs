@@ -34,9 +34,9 @@ impl From<Step> for Command {
             Step::Close(id, was_admitted) => close(id, was_admitted),
             Step::Cancel(id) => cancel(id),
             Step::Delivered(Id { key, .. }, tokens) => {
-                Self::Delivered { key, name: StreamId(1), tokens }
+                Self::Delivered { key, name: StreamId(1), tokens, is_billed: None }
             }
-            Step::Renew => Self::Renew(Vec::new()),
+            Step::Renew => Self::Renew(Vec::new(), None),
             Step::Release(gateway) => Self::Release(lease(gateway)),
         }
     }
@@ -322,7 +322,7 @@ fn run_beside_a_copy(seed: u64) -> blake3::Hash {
         match &mut command {
             Command::Open(open) => open.tokens_max = draws.one_of(&[0, 2, 256]),
             Command::Cancel { number, .. } => *number = draws.one_of(&[None, Some(1), Some(2)]),
-            Command::Renew(answered) => answered.push(draws.one_of(&[1, 2, 3])),
+            Command::Renew(answered, _) => answered.push(draws.one_of(&[1, 2, 3])),
             _ => {}
         }
         let room_bytes = draws.one_of(&[1000, 3200, 3200, 8000]);

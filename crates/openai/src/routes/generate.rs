@@ -231,6 +231,7 @@ impl Api {
         };
         early.into_iter().for_each(Listener::hand_over);
         let meter = self.usage_log.as_ref().zip(usage).map(|(log, usage)| Meter::new(log, usage));
+        let meter = meter.map(|it| it.unlogged(unlogged.is_some()));
         if meter.is_some() || self.keys.has_limit(tenant) {
             answer.count(meter, &skipped, &connection.socket);
         }

@@ -219,7 +219,7 @@ pub struct Piece {
     pub logprobs: Vec<u8>,
 }
 
-/// An answer whose gateway's lease ended while it held it, so that its last usage line may be missing.
+/// An answer whose last usage line may be missing, if its gateway's lease has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Unbilled {
     #[n(0)]

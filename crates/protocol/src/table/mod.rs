@@ -126,7 +126,8 @@ pub enum Command {
         #[n(2)]
         late_by: Option<Duration>,
     },
-    /// Says that a tenant's limit has counted so many tokens of the answer with that name. It needs no hold.
+    /// Says that a tenant's limit has counted so many tokens of the answer with that name, or that a
+    /// client has been written so many, which are to be billed. It needs no hold.
     #[n(4)]
     Delivered {
         #[n(0)]
@@ -135,13 +136,32 @@ pub enum Command {
         name: StreamId,
         #[n(2)]
         tokens: u32,
+        #[n(3)]
+        is_billed: Option<bool>,
     },
-    /// Extends the lease. It names the cancels whose 200s have been written, or never will be.
+    /// Extends the lease. It names the cancels whose 200s have been written, or never will be. A gateway
+    /// of 0.2.0 says nothing of its usage log.
     #[n(5)]
-    Renew(#[n(0)] Vec<u64>),
+    Renew(#[n(0)] Vec<u64>, #[n(1)] Option<Billing>),
     /// Ends that lease: the gateway's own, or a predecessor's in its seat.
     #[n(6)]
     Release(#[n(0)] LeaseId),
+}
+
+/// How far a gateway's usage log has got. Until a line is on its disk, the table keeps that bill too.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Billing {
+    #[n(0)]
+    NoLog,
+    #[n(1)]
+    Log {
+        /// The IDs whose every connection now has its last line on disk.
+        #[n(0)]
+        logged: Vec<RequestKey>,
+        /// The lines of its last [`Renewal::unbilled`] are on disk too, so it may be given more.
+        #[n(1)]
+        takes_bills: bool,
+    },
 }
 
 /// Makes the lease a holder of an ID, or adds a body to its hold, or reads the summary again.
@@ -210,7 +230,7 @@ pub struct Renewal {
     /// Table time.
     #[n(4)]
     pub time: Duration,
-    /// Usage lines for this gateway to write. If its lease ends before it has acknowledged them, they
+    /// Usage lines for this gateway to write. If its lease ends before they are on its disk, they
     /// go to another.
     #[n(5)]
     pub unbilled: Vec<Unbilled>,

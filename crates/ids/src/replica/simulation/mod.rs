@@ -391,7 +391,7 @@ fn calls_with(
 ) -> impl Iterator<Item = Call> {
     let lease = GATEWAY.1;
     let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
-    commands.insert(0, Command::Renew(Vec::new()));
+    commands.insert(0, Command::Renew(Vec::new(), None));
     let proposals = [
         Proposal::Order(0, Order::Confirm { none_lost: true }),
         Proposal::Acquire { lease, lessee },
