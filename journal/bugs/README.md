@@ -546,3 +546,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [vLLM worker: a request that stopped vLLM for over 10 s froze each one twice](a-request-froze-each-vllm-twice.md)
 - [Equal tenants preempted each other in a chain](equal-tenants-preempt-each-other.md)
 - [A rolling update of weights lost streams](rolling-update-of-weights-loses-streams.md)
+- [ID table: a retry of scored prompts got `unavailable` for good, and its reply broke the link](id-table-read-of-scored-prompts-outgrew-its-frame.md)
+- [Gateway: answers with log-probabilities grew past `--memory-mib`](gateway-logprobs-grew-past-its-memory-limit.md)
+- [Usage log: a killed gateway's delivered tokens were never billed, in four ways](usage-log-lost-a-killed-gateways-bills.md)
