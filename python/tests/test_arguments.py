@@ -117,7 +117,8 @@ def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
             if answer["has_mistake"]:
                 [strict] = parsed(name, rules, [text], is_strict=True)
                 assert re.match("a call has two values named `(?!x`)", strict["error"]), text
-                assert text.endswith(call["arguments"].rpartition("\n")[2])
+                written, _, last = call["arguments"].rpartition("\n")
+                assert last == '[}"[}' and text.endswith(written.rpartition("\n")[2])
                 with pytest.raises(json.JSONDecodeError):
                     json.loads(call["arguments"])
                 continue
