@@ -118,7 +118,9 @@ def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
                 [strict] = parsed(name, rules, [text], is_strict=True)
                 assert re.match("a call has two values named `(?!x`)", strict["error"]), text
                 written, _, last = call["arguments"].rpartition("\n")
-                assert last == '[}"[}' and text.endswith(written.rpartition("\n")[2])
+                assert last == '[}"[}'
+                # JSON comes as it was written. Other arguments are followed by their whole call.
+                assert written in text or text.endswith(written.rpartition("\n")[2])
                 with pytest.raises(json.JSONDecodeError):
                     json.loads(call["arguments"])
                 continue

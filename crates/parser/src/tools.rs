@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use crate::formats::CallFormat;
 use crate::pattern::is_plain;
 use crate::pieces::Error;
-use crate::schema::{Checker, Value};
+use crate::schema::{Checker, Parameters, Value};
 
 /// A schema that has been read as a tree takes about this many times the size of its text.
 const TREE_FACTOR: usize = 8;
@@ -110,6 +110,12 @@ impl Tools {
 
     pub(crate) fn named(&self, name: &str) -> &[Tool] {
         self.offered.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// Of each tool with that name.
+    pub(crate) fn parameters(&self, name: &str) -> Result<Vec<Parameters<'_>>, Error> {
+        let tools = self.named(name).iter();
+        tools.map(|it| Ok(Parameters { schema: it.schema()?, is_strict: it.is_strict })).collect()
     }
 
     pub(crate) fn is_strict(&self, name: &str) -> bool {

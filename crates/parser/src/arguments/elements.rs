@@ -78,7 +78,7 @@ impl ElementReader {
             target.allowed(name)?
         } else {
             let path = self.open.iter().map(|it| (&*it.name, it.index)).chain([(name, index)]);
-            Allowed::at(target.tools.named(&target.call.name), path, target.checker)?
+            Allowed::at(&target.tools.parameters(&target.call.name)?, path, target.checker)?
         };
         let types = allowed.types.unwrap_or(Types::ALL);
         let is_empty = child.is_some_and(|it| it.starts_with('/'));

@@ -74,6 +74,10 @@ impl Target<'_, '_> {
 
     /// What the schema allows for the next argument.
     fn allowed(&mut self, name: &str) -> Result<Allowed, Error> {
-        Allowed::of(self.tools.named(&self.call.name), self.call.next_argument(name), self.checker)
+        Allowed::of(
+            &self.tools.parameters(&self.call.name)?,
+            self.call.next_argument(name),
+            self.checker,
+        )
     }
 }

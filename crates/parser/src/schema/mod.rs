@@ -24,7 +24,7 @@ pub use self::formats::pattern_of_format;
 use self::lists::Lookup;
 pub(crate) use self::readings::misread_argument;
 use self::regex::Regex;
-pub(crate) use self::types::{Allowed, Argument, Types};
+pub(crate) use self::types::{Allowed, Argument, Parameters, Types};
 use self::validator::Verdict;
 pub(crate) use self::value::Value;
 use crate::pieces::Error;

@@ -4,7 +4,6 @@ use std::ops::BitOr;
 
 use super::{Checker, Stop, Value, Walk};
 use crate::pieces::Error;
-use crate::tools::Tool;
 
 /// A set of JSON's types.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,6 +19,12 @@ pub(crate) struct Allowed {
     pub(crate) is_unknown: bool,
     /// A grammar then allows a string wherever the schema names no type.
     is_strict: bool,
+}
+
+/// A tool's schema.
+pub(crate) struct Parameters<'a> {
+    pub(crate) schema: &'a Value,
+    pub(crate) is_strict: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -116,7 +121,7 @@ impl BitOr for Types {
 impl Allowed {
     /// For an argument in a call of any of those tools.
     pub(crate) fn of(
-        tools: &[Tool],
+        tools: &[Parameters],
         argument: Argument,
         checker: &mut Checker,
     ) -> Result<Self, Error> {
@@ -124,7 +129,7 @@ impl Allowed {
         let mut allowed = Self::default();
         for tool in tools {
             allowed.is_strict = tool.is_strict;
-            let root = tool.schema()?;
+            let root = tool.schema;
             let mut walk = Walk::new(root, checker);
             let types = walk.types(root, Some(argument), &mut allowed)?;
             if walk.has_longer_name(name)? {
@@ -137,14 +142,14 @@ impl Allowed {
 
     /// For a value within an argument. Each step of its path is a name, and an index if it is into an array.
     pub(crate) fn at<'p>(
-        tools: &[Tool],
+        tools: &[Parameters],
         path: impl Iterator<Item = (&'p str, Option<usize>)> + Clone,
         checker: &mut Checker,
     ) -> Result<Self, Error> {
         let mut allowed = Self::default();
         for tool in tools {
             allowed.is_strict = tool.is_strict;
-            let root = tool.schema()?;
+            let root = tool.schema;
             let (mut walk, mut schemas) = (Walk::new(root, checker), vec![root]);
             for step in path.clone() {
                 for outer in std::mem::take(&mut schemas) {
