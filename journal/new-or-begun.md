@@ -35,3 +35,6 @@ A client's `Last-Event-ID` is its word that its answer has begun. That word keep
 
 **The judges.** The simulator lets no resume get `busy` or `too_large`, and `unavailable` in place of its 200 only for want of the table or in a drain. It demands that 200 within a second, and judges the wait after it as any stream's pause.
 Its seeds from 5,000,000,000,000 lose a zone while uploads congest the table and resumes wait for a parser. The outside check owes every resume its 200, whatever has befallen the workers.
+
+**The sweep.** Of about 5,700 fresh seeds, 900 of them the new ones, three failed. One was [a resume beside a duplicate](bugs/gateway-resume-got-busy-or-unavailable.md), which is mended.
+In 10410000321 and 4000410000314 a new request was refused, or unlogged, beside a partition of the table. Those two are untraced, and refuse no resume.
