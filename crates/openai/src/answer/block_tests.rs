@@ -119,6 +119,9 @@ fn a_call_in_a_response_is_of_its_tools_kind() {
                 format!("created in_progress {kinds} output_item.done completed")
             );
             assert_eq!(texts(&events), [input]);
+            assert!(
+                events.iter().zip(0..).all(|(event, number)| event["sequence_number"] == number)
+            );
             assert_eq!(
                 [&item["type"], &item["name"], &item["input"]],
                 ["custom_tool_call", "n__w", input]
@@ -206,7 +209,7 @@ fn a_message_that_had_the_start_of_a_call_resumes_with_the_rest_of_it() {
 }
 
 #[test]
-fn a_custom_call_with_no_whole_input_ends_as_a_function_call_that_does_not_parse() {
+fn a_custom_call_with_no_whole_input_comes_as_a_function_call_that_does_not_parse() {
     for (arguments, end, status) in [
         (r#"{"input": "rm -r "$OLD"/a"}"#, "}</tool_call>", "completed"),
         (r#"{"input": "rm -r a", "dry_run": true}"#, "}</tool_call>", "completed"),
@@ -220,7 +223,21 @@ fn a_custom_call_with_no_whole_input_ends_as_a_function_call_that_does_not_parse
         let fields = ["type", "arguments", "status"].map(|it| &output[0][it]);
         assert_eq!(fields, ["function_call", &format!("{arguments}{END_OF_BROKEN}"), status]);
         assert_eq!(events[events.len() - 1]["response"]["output"], output);
-        let mut done = events.iter().filter(|it| it["type"].as_str().unwrap().ends_with(".done"));
-        assert!(done.all(|it| it["item"] == output[0]), "{events:?}");
+        assert!(!format!("{events:?}").contains("custom_tool_call"), "{events:?}");
+        assert_eq!(texts(&events), [output[0]["arguments"].as_str().unwrap()]);
+        let done = events.iter().filter(|it| it["type"] == "response.output_item.done");
+        assert_eq!(done.count(), usize::from(!case.is_cut_off));
+        case.assert_resumes(&events, 1);
     }
+}
+
+#[test]
+fn a_response_that_had_the_start_of_a_custom_call_resumes_with_the_rest_of_it() {
+    let call = r#"<tool_call>{"name": "w", "arguments": {"input": "abcdefgh"}}</tool_call>"#;
+    let mut case = Case::of(RESPONSES, &format!("</think>{call}"), &[26, 16, 2, 100]);
+    (case.calls, case.kind.is_custom) = ("hermes", true);
+    let events = case.events(Some(case.place(4, 1)), 1);
+    let kinds =
+        "custom_tool_call_input.delta custom_tool_call_input.done output_item.done completed";
+    assert_eq!((&*outline(&events), &*texts(&events).concat()), (kinds, "efgh"));
 }

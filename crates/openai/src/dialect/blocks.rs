@@ -4,6 +4,7 @@
 //! closes, and a [`BlockFormat`] writes the events. A call is closed only once it has passed its checks, or is
 //! known to be broken. Each format sees to it that its clients run no broken call, and none that was cut off.
 
+use std::mem;
 use std::ops::Range;
 
 use baton_gateway::Ending;
@@ -11,6 +12,9 @@ use baton_parser::Piece;
 use baton_protocol::Finish;
 
 use super::{Events, MessageWriter};
+
+/// The numbers that a token leaves out before a call that was held back. A gateway of 0.2.0 gave them to that call's parts.
+const HELD_EVENTS_MAX: u32 = 10_000;
 
 pub(super) struct Block {
     /// Its place among the answer's blocks.
@@ -51,6 +55,26 @@ pub(super) trait BlockFormat: Send + Sync {
 pub(super) struct Blocks<F> {
     format: F,
     blocks: Vec<Block>,
+}
+
+/// Whether the open block's events wait until it is whole, since a client cannot be told to forget them.
+#[derive(Default)]
+pub(super) struct Hold(pub(super) bool);
+
+impl Hold {
+    /// Whether the next event waits. A gateway of 0.2.0 held none back, and its client gets the rest.
+    pub(super) fn lasts(&mut self, events: &Events) -> bool {
+        self.0 &= !(1..=HELD_EVENTS_MAX).contains(&events.had.saturating_sub(events.place.event));
+        self.0
+    }
+
+    /// Returns whether all of the block is still to be sent.
+    pub(super) fn end(&mut self, events: &mut Events) -> bool {
+        if self.lasts(events) {
+            events.place.event += HELD_EVENTS_MAX;
+        }
+        mem::take(&mut self.0)
+    }
 }
 
 impl Kind {

@@ -14,9 +14,6 @@ use super::logprobs::List;
 use super::{Choices, Envelope, Framing, LogprobTable, Place, Placeholder};
 use crate::Model;
 
-/// The numbers that a token leaves out before a call that was held back. A gateway of 0.2.0 gave them to that call's parts.
-const HELD_EVENTS_MAX: u32 = 10_000;
-
 pub trait MessageWriter: Send + Sync {
     /// Each call has an id by now. A whole answer writes nothing yet, since it may still fail.
     fn piece(&mut self, piece: Piece, events: &mut Events);
@@ -62,15 +59,6 @@ impl Events<'_> {
     /// A JSON list for those tokens.
     pub(super) fn logprobs(&self, list: List, tokens: Range<usize>) -> Placeholder {
         Placeholder { choice: self.choice, list, tokens }
-    }
-
-    pub(super) fn skip_held_events(&mut self) {
-        self.place.event += HELD_EVENTS_MAX;
-    }
-
-    /// Whether the client's last event has one of the numbers that would be left out here.
-    pub(super) fn has_had_a_held_event(&self) -> bool {
-        (1..=HELD_EVENTS_MAX).contains(&self.had.saturating_sub(self.place.event))
     }
 
     /// Sends an event with an id. `write` writes its lines, up to its JSON's closing brace, and is

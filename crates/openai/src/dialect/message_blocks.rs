@@ -12,7 +12,7 @@ use baton_gateway::Ending;
 use baton_protocol::{Finish, RequestName};
 use serde_json::json;
 
-use super::blocks::{Block, BlockFormat, Kind};
+use super::blocks::{Block, BlockFormat, Hold, Kind};
 use super::{Envelope, Events, Usage, begin_typed_event, escape, tier};
 use crate::Model;
 
@@ -29,25 +29,16 @@ const SIGNATURE: &str = "unsigned";
 
 #[derive(Default)]
 pub(super) struct MessageBlocks {
-    /// No event of the open block has been sent.
-    is_holding: bool,
+    hold: Hold,
 }
 
 impl MessageBlocks {
-    /// Whether to hold back a call's next event. A gateway of 0.2.0 held none, and its client gets the rest.
-    fn holds(&mut self, events: &Events) -> bool {
-        self.is_holding &= !events.has_had_a_held_event();
-        self.is_holding
-    }
-
     /// Sends all of a call that was held back.
-    fn release(&mut self, block: &Block, events: &mut Events) {
+    fn release(block: &Block, events: &mut Events) {
         let (start, kind, text) = match text_of_call(block) {
             Some(text) => (json_of(&Kind::Text, None), TEXT_DELTA, text),
             None => (json_of(&block.kind, None), INPUT_DELTA, block.text.clone()),
         };
-        self.is_holding = false;
-        events.skip_held_events();
         events.send(|_, _, bytes| block_start(block.index, &start, bytes));
         events.send(|_, _, bytes| delta(block.index, kind, &text, bytes));
         events.send(|_, _, bytes| block_stop(block.index, bytes));
@@ -62,8 +53,8 @@ impl BlockFormat for MessageBlocks {
     }
 
     fn open(&mut self, block: &Block, events: &mut Events) {
-        self.is_holding = block.kind.is_call();
-        if !self.holds(events) {
+        self.hold = Hold(block.kind.is_call());
+        if !self.hold.lasts(events) {
             events.send(|_, _, bytes| block_start(block.index, &json_of(&block.kind, None), bytes));
         }
     }
@@ -74,14 +65,14 @@ impl BlockFormat for MessageBlocks {
             Kind::Text => TEXT_DELTA,
             Kind::Call { .. } => INPUT_DELTA,
         };
-        if !self.holds(events) {
+        if !self.hold.lasts(events) {
             events.send(|_, _, bytes| delta(block.index, kind, text, bytes));
         }
     }
 
     fn close(&mut self, block: &Block, _: bool, events: &mut Events) {
-        if self.holds(events) {
-            return self.release(block, events);
+        if self.hold.end(events) {
+            return Self::release(block, events);
         } else if block.kind == Kind::Reasoning {
             let kind = ("signature_delta", "signature");
             events.send(|_, _, bytes| delta(block.index, kind, SIGNATURE, bytes));
@@ -90,8 +81,8 @@ impl BlockFormat for MessageBlocks {
     }
 
     fn abandon(&mut self, block: &Block, events: &mut Events) {
-        if self.holds(events) {
-            self.release(block, events);
+        if self.hold.end(events) {
+            Self::release(block, events);
         }
     }
 

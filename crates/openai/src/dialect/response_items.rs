@@ -1,7 +1,7 @@
 //! Writes a response that may have reasoning and calls, and the JSON around any response.
 //!
-//! Any text is a valid `input`, and so a client runs every `custom_tool_call` that is done. One that has no
-//! whole `input` therefore ends as what its model wrote: a `function_call`, whose arguments do not parse.
+//! Any text is a valid `input`, and so a client runs every `custom_tool_call` that is done. So such a call
+//! is held back. If it has no whole `input`, it comes as what its model wrote: a `function_call` that does not parse.
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -12,7 +12,7 @@ use baton_parser::{Choice, END_OF_BROKEN, Setup, ToolKind};
 use baton_protocol::{Finish, RequestName};
 use serde_json::{Value, json};
 
-use super::blocks::{Block, BlockFormat, Kind};
+use super::blocks::{Block, BlockFormat, Hold, Kind};
 use super::custom_input::CustomInput;
 use super::logprobs::List;
 use super::{Envelope, Events, Placeholder, begin_typed_event, tier};
@@ -32,6 +32,7 @@ pub(super) struct ResponseItems {
     kinds: BTreeMap<String, ToolKind>,
     /// That of the open call, if its tool is custom.
     input: Option<CustomInput>,
+    hold: Hold,
 }
 
 impl ResponseItems {
@@ -52,7 +53,7 @@ impl ResponseItems {
                 r#""tools":{list},"tool_choice":{choice},"parallel_tool_calls":{parallel}"#
             ),
             kinds: tools.offered.iter().map(|it| (it.0.clone(), it.1[0].kind.clone())).collect(),
-            input: None,
+            ..Self::default()
         }
     }
 
@@ -61,6 +62,15 @@ impl ResponseItems {
             let item = item(block, self.kind_of(block), status, envelope);
             format!(r#""output_index":{},"item":{item}"#, block.index)
         });
+    }
+
+    /// Sends a call that was held back, up to its closing events.
+    fn release(&mut self, block: &Block, events: &mut Events) {
+        self.send_item("response.output_item.added", block, IN_PROGRESS.0, events);
+        self.input = CustomInput::whole(&block.text).map(|_| CustomInput::NotBegun);
+        if self.input.is_none() {
+            self.extend(block, &arguments(block, self.kind_of(block)), 0..0, events);
+        }
     }
 
     fn kind_of(&self, block: &Block) -> Option<&ToolKind> {
@@ -82,7 +92,10 @@ impl BlockFormat for ResponseItems {
 
     fn open(&mut self, block: &Block, events: &mut Events) {
         self.input = self.kind_of(block).filter(|it| it.is_custom).map(|_| CustomInput::NotBegun);
-        self.send_item("response.output_item.added", block, "in_progress", events);
+        self.hold = Hold(self.input.is_some());
+        if !self.hold.lasts(events) {
+            self.send_item("response.output_item.added", block, IN_PROGRESS.0, events);
+        }
         if !block.kind.is_call() {
             send_within("response.content_part.added", block, events, || part_field(block));
         }
@@ -90,7 +103,11 @@ impl BlockFormat for ResponseItems {
 
     fn extend(&mut self, block: &Block, text: &str, tokens: Range<usize>, events: &mut Events) {
         if let Some(input) = &mut self.input {
-            return send_input("delta", "delta", &input.next(&block.text), block, events);
+            let text = input.next(&block.text);
+            if !self.hold.lasts(events) {
+                send_input("delta", "delta", &text, block, events);
+            }
+            return;
         }
         let kind = match block.kind {
             Kind::Reasoning => "response.reasoning_text.delta",
@@ -101,6 +118,9 @@ impl BlockFormat for ResponseItems {
     }
 
     fn close(&mut self, block: &Block, is_cut: bool, events: &mut Events) {
+        if self.hold.end(events) {
+            self.release(block, events);
+        }
         let (kind, field) = match block.kind {
             Kind::Reasoning => ("response.reasoning_text.done", "text"),
             Kind::Text => ("response.output_text.done", "text"),
@@ -108,7 +128,12 @@ impl BlockFormat for ResponseItems {
         };
         match (&self.input, self.input.as_ref().and_then(|_| CustomInput::whole(&block.text))) {
             (None, _) => send_within(kind, block, events, || {
-                text_fields(block, field, &block.text, block.tokens.clone())
+                let text = if block.kind.is_call() {
+                    &arguments(block, self.kind_of(block))
+                } else {
+                    &block.text
+                };
+                text_fields(block, field, text, block.tokens.clone())
             }),
             (Some(so_far), Some(input)) => {
                 if let CustomInput::NotBegun = so_far {
@@ -125,7 +150,9 @@ impl BlockFormat for ResponseItems {
     }
 
     fn abandon(&mut self, block: &Block, events: &mut Events) {
-        if self.input.is_none() {
+        if self.hold.end(events) {
+            self.release(block, events);
+        } else if self.input.is_none() {
             self.extend(block, END_OF_BROKEN, 0..0, events);
         }
     }
@@ -207,23 +234,23 @@ fn item(block: &Block, tool: Option<&ToolKind>, status: &str, envelope: &Envelop
             let namespace =
                 namespace.map_or(String::new(), |it| format!(r#","namespace":{}"#, json!(it)));
             let (id, name) = (json!(id), json!(tool.map_or(&**name, |it| it.own_name(name))));
-            let (is_custom, is_open) =
-                (tool.is_some_and(|it| it.is_custom), status == IN_PROGRESS.0);
-            let is_cut = !block.is_closed && !is_open;
-            let lacks_end = is_cut || (is_custom && block.broken.is_none());
-            let (kind, field, text) = match is_custom.then(|| CustomInput::whole(&block.text)) {
-                Some(_) if is_open => ("custom_tool_call", "input", String::new()),
-                Some(Some(input)) => ("custom_tool_call", "input", input),
-                _ if lacks_end => {
-                    ("function_call", "arguments", block.text.clone() + END_OF_BROKEN)
-                }
-                _ => ("function_call", "arguments", block.text.clone()),
+            let input =
+                tool.filter(|it| it.is_custom).and_then(|_| CustomInput::whole(&block.text));
+            let (kind, field, text) = match input {
+                Some(input) => ("custom_tool_call", "input", input),
+                None => ("function_call", "arguments", arguments(block, tool)),
             };
-            let text = json!(text);
+            let text = json!(if status == IN_PROGRESS.0 { "" } else { &text });
             format!(r#""type":"{kind}","call_id":{id},"name":{name}{namespace},"{field}":{text}"#)
         }
     };
     format!(r#"{{"id":"{}",{fields},"status":"{status}"}}"#, item_id(block, envelope))
+}
+
+/// Those of a `function_call`. The parser has ended only a broken one's.
+fn arguments(block: &Block, tool: Option<&ToolKind>) -> String {
+    let lacks_input = tool.is_some_and(|it| it.is_custom) && block.broken.is_none();
+    block.text.clone() + if lacks_input || !block.is_closed { END_OF_BROKEN } else { "" }
 }
 
 fn item_id(block: &Block, envelope: &Envelope) -> String {
