@@ -1,7 +1,7 @@
 //! Arguments in Python's source, such as Llama's `a='x', b={'c': 1})`.
 //!
-//! A string goes out as it is written. Any other value waits for its end, since only that tells a set
-//! from a dictionary, and a tuple from a value in brackets.
+//! What follows `{` or `(` waits for the end of its first item, since only that tells a set from a
+//! dictionary, and a tuple from a value in brackets.
 
 use std::mem;
 
@@ -27,6 +27,8 @@ pub(crate) struct SourceReader {
     item: Option<Item>,
     /// Whether the signs before that make it negative, if it has any.
     sign: Option<bool>,
+    /// The JSON that has not gone out.
+    json: String,
     /// The source that has not gone out.
     pub(super) held: String,
 }
@@ -36,34 +38,26 @@ struct Group {
     closer: char,
     /// That of the item that it will be.
     sign: Option<bool>,
-    /// As JSON. A dictionary's are its keys and values in turn.
-    items: Vec<String>,
+    /// Where its first bracket belongs in the JSON, until that is known.
+    start: Option<usize>,
+    /// A dictionary's keys count too.
+    items: usize,
     is_dictionary: bool,
 }
 
 enum Item {
-    /// As JSON with no quotes, since another string may follow and join it. An argument's own has gone out.
-    String(String),
+    /// It is in the JSON but for its last quote, since another string may follow and join it.
+    OpenString,
+    String,
+    Container,
+    /// These are not in the JSON yet, since they may be keys.
     Number(String),
-    /// As JSON.
-    Other(String),
+    Word(&'static str),
 }
 
 impl SourceReader {
     pub(super) fn step(&mut self, text: Text, target: &mut Target) -> Step {
-        if let Some(quotes) = self.quotes {
-            let Some((length, part)) = quotes.next(text)? else { return Ok(None) };
-            self.held.extend((!self.open.is_empty()).then_some(&text.rest[..length]));
-            match part {
-                Some(json) => self.extend_string(&json, target)?,
-                None => self.quotes = None,
-            }
-            return Ok(Some(length));
-        } else if self.is_in_comment || text.rest.starts_with('#') {
-            let end = text.rest.find(['\n', '\r']);
-            self.is_in_comment = end.is_none();
-            return Ok(Some(end.unwrap_or(text.rest.len())));
-        } else if !self.is_in_value {
+        if !self.is_in_value && !self.is_in_comment {
             match text.begins_with("$~=") {
                 Match::Yes { length, name } => {
                     self.is_in_value = true;
@@ -76,50 +70,71 @@ impl SourceReader {
                 Match::No => {}
             }
         }
-        let Some((length, token)) = Token::next(text)? else { return Ok(None) };
-        self.held.extend(self.is_in_value.then_some(&text.rest[..length]));
-        self.take(token, target).map(|()| Some(length))
+        let Some(length) = self.read(text)? else { return Ok(None) };
+        self.held.push_str(&text.rest[..length]);
+        if self.open.iter().all(|it| it.start.is_none()) {
+            target.write(&mem::take(&mut self.json))?;
+            if !matches!(self.item, Some(Item::Number(_) | Item::Word(_))) && self.sign.is_none() {
+                self.held.clear();
+            }
+        }
+        Ok(Some(length))
     }
 
-    fn take(&mut self, token: Token, target: &mut Target) -> Result<(), Error> {
+    fn read(&mut self, text: Text) -> Step {
+        if let Some(quotes) = self.quotes {
+            let Some((length, part)) = quotes.next(text)? else { return Ok(None) };
+            match part {
+                Some(json) => self.json += &json,
+                None => self.quotes = None,
+            }
+            return Ok(Some(length));
+        } else if self.is_in_comment || text.rest.starts_with('#') {
+            let end = text.rest.find(['\n', '\r']);
+            self.is_in_comment = end.is_none();
+            return Ok(Some(end.unwrap_or(text.rest.len())));
+        }
+        let Some((length, token)) = Token::next(text)? else { return Ok(None) };
         match (token, &self.item) {
             (Token::Space, _) => {}
-            (Token::Mark(')'), _) if !self.is_in_value => target.write("}")?,
+            (Token::Mark(')'), _) if !self.is_in_value => self.json.push('}'),
             _ if !self.is_in_value => return Err(Error::misshapen()),
-            (Token::Quotes(quotes), None | Some(Item::String(_))) if self.sign.is_none() => {
-                if self.open.is_empty() {
-                    self.held.clear();
-                    target.write(if self.item.is_none() { "\"" } else { "" })?;
-                }
-                self.item.get_or_insert(Item::String(String::new()));
+            (Token::Quotes(quotes), Some(Item::OpenString)) => self.quotes = Some(quotes),
+            (Token::Quotes(quotes), None) => {
+                self.begin_item(Some(Item::OpenString), "\"");
                 self.quotes = Some(quotes);
             }
-            (Token::Number(json), None) => self.item = Some(Item::Number(json)),
-            (Token::Word(json), None) => self.item = Some(Item::Other(json.into())),
+            (Token::Number(json), None) => self.begin_item(Some(Item::Number(json)), ""),
+            (Token::Word(json), None) => self.begin_item(Some(Item::Word(json)), ""),
             (Token::Mark(sign @ ('+' | '-')), None) => {
                 self.sign = Some(self.sign.unwrap_or(false) != (sign == '-'));
             }
             (Token::Opener { closer }, None) if self.open.len() < DEPTH_MAX => {
-                let (sign, items) = (self.sign.take(), Vec::new());
-                self.open.push(Group { closer, sign, items, is_dictionary: false });
+                self.begin_item(None, if closer == ']' { "[" } else { "" });
+                let (sign, start) = (self.sign.take(), (closer != ']').then_some(self.json.len()));
+                self.open.push(Group { closer, sign, start, items: 0, is_dictionary: false });
             }
-            (Token::Mark(mark), _) => return self.end_item(mark, target),
+            (Token::Mark(mark), _) => self.end_item(mark)?,
             _ => return Err(Error::misshapen()),
         }
-        Ok(())
+        Ok(Some(length))
     }
 
-    fn extend_string(&mut self, json: &str, target: &mut Target) -> Result<(), Error> {
-        match &mut self.item {
-            Some(Item::String(text)) if !self.open.is_empty() => text.push_str(json),
-            _ => target.write(json)?,
+    fn begin_item(&mut self, item: Option<Item>, json: &str) {
+        if self.open.last().is_some_and(|it| it.items > 0 && !it.expects_value()) {
+            self.json += ", ";
         }
-        Ok(())
+        self.json += json;
+        self.item = item;
     }
 
     /// `mark` is what follows it. After a comma or an opener there may be none.
-    fn end_item(&mut self, mark: char, target: &mut Target) -> Result<(), Error> {
+    fn end_item(&mut self, mark: char) -> Result<(), Error> {
         let item = match (self.item.take(), self.sign.take()) {
+            (Some(Item::OpenString), None) => {
+                self.json.push('"');
+                Some(Item::String)
+            }
             (item, None) | (item @ Some(Item::Number(_)), Some(false)) => item,
             (Some(Item::Number(json)), Some(true)) => Some(Item::Number(
                 json.strip_prefix('-').map_or_else(|| format!("-{json}"), String::from),
@@ -127,74 +142,61 @@ impl SourceReader {
             _ => return Err(Error::misshapen()),
         };
         let Some(group) = self.open.last_mut() else {
-            return self.end_argument(item.ok_or_else(Error::misshapen)?, mark, target);
+            self.json +=
+                item.as_ref().filter(|_| ",)".contains(mark)).ok_or_else(Error::misshapen)?.rest();
+            self.json.extend((mark == ')').then_some('}'));
+            self.is_in_value = false;
+            return Ok(());
         };
-        let is_first = group.items.is_empty();
-        group.is_dictionary |= is_first && mark == ':' && group.closer == '}';
-        let expects_key = group.is_dictionary && group.items.len() % 2 == 0;
-        match (item, mark) {
-            (Some(item), ':') if expects_key => group.items.push(item.into_key()?),
-            (Some(item), ',') if !expects_key => group.items.push(item.into_json()),
-            (item, _) if mark == group.closer => {
-                let mut group = self.open.pop().expect("a group is open");
-                self.sign = group.sign;
-                self.item = Some(match item {
-                    Some(Item::String(text)) if is_first && mark == ')' && self.open.is_empty() => {
-                        Item::Other(format!("\"{text}\""))
-                    }
-                    Some(item) if is_first && mark == ')' => item,
-                    item => {
-                        group.items.extend(item.map(Item::into_json));
-                        Item::Other(group.into_json()?)
-                    }
-                });
+        if let Some(start) = group.start.take() {
+            if item.is_some() && (mark, group.closer) == (')', ')') {
+                (self.item, self.sign) = (item, group.sign);
+                self.open.pop();
+                return Ok(());
             }
+            group.is_dictionary = group.closer == '}' && (mark == ':' || item.is_none());
+            self.json.insert(start, if group.is_dictionary { '{' } else { '[' });
+        }
+        let (expects_key, is_end) =
+            (group.is_dictionary && !group.expects_value(), mark == group.closer);
+        match item {
+            Some(item) if expects_key && mark == ':' => self.json += &(item.rest_of_key()? + ": "),
+            Some(item) if !expects_key && (mark == ',' || is_end) => self.json += item.rest(),
+            None if is_end && !group.expects_value() => {}
             _ => return Err(Error::misshapen()),
+        }
+        group.items += 1;
+        if let Some(group) = self.open.pop_if(|_| is_end) {
+            self.json.push(if group.is_dictionary { '}' } else { ']' });
+            (self.item, self.sign) = (Some(Item::Container), group.sign);
         }
         Ok(())
-    }
-
-    fn end_argument(&mut self, item: Item, mark: char, target: &mut Target) -> Result<(), Error> {
-        let end = match mark {
-            ',' => "",
-            ')' => "}",
-            _ => return Err(Error::misshapen()),
-        };
-        mem::take(self);
-        match item {
-            Item::String(_) => target.write(&format!("\"{end}")),
-            item => target.write(&(item.into_json() + end)),
-        }
     }
 }
 
 impl Group {
-    fn into_json(self) -> Result<String, Error> {
-        if !self.is_dictionary && (self.closer != '}' || !self.items.is_empty()) {
-            return Ok(format!("[{}]", self.items.join(", ")));
-        } else if self.items.len() % 2 == 1 {
-            return Err(Error::misshapen());
-        }
-        let fields = Vec::from_iter(self.items.chunks(2).map(|it| it.join(": ")));
-        Ok(format!("{{{}}}", fields.join(", ")))
+    fn expects_value(&self) -> bool {
+        self.is_dictionary && self.items % 2 == 1
     }
 }
 
 impl Item {
-    fn into_json(self) -> String {
+    /// What the JSON lacks of it.
+    fn rest(&self) -> &str {
         match self {
-            Self::String(text) => format!("\"{text}\""),
-            Self::Number(json) | Self::Other(json) => json,
+            Self::Number(json) => json,
+            Self::Word(json) => json,
+            Self::OpenString | Self::String | Self::Container => "",
         }
     }
 
     /// As Python's `json.dumps` writes it.
-    fn into_key(self) -> Result<String, Error> {
-        let text = match self {
-            Self::Other(json) if json.starts_with(['[', '{']) => return Err(Error::misshapen()),
-            Self::Number(json) => python::printed(&json),
-            Self::String(text) | Self::Other(text) => text,
-        };
-        Ok(format!("\"{text}\""))
+    fn rest_of_key(&self) -> Result<String, Error> {
+        match self {
+            Self::Number(json) => Ok(format!("\"{}\"", python::printed(json))),
+            Self::Word(json) => Ok(format!("\"{json}\"")),
+            Self::OpenString | Self::String => Ok(String::new()),
+            Self::Container => Err(Error::misshapen()),
+        }
     }
 }

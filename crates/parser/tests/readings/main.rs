@@ -811,6 +811,13 @@ fn the_arguments_of_each_family_come_as_they_are_written() {
 }
 
 #[test]
+fn a_string_within_pythons_containers_comes_as_it_is_written() {
+    let (mut parser, pieces) = (Parser::new(calling("pythonic")), &mut Vec::new());
+    let result = parser.push("[w(x=[{'a': (1, 'if a", pieces);
+    assert_eq!(show(pieces, &result), r#"[w {"x": [{"a": [1, "if a"#);
+}
+
+#[test]
 fn kimi_k3s_names_are_unescaped_and_its_wrappers_are_no_content() {
     let call = r#"<|open|>tools<|sep|><|open|>call tool="w" index="1"<|sep|><|open|>argument key="a&amp;&quot;" type="null"<|sep|>null<|close|>argument<|sep|><|close|>call<|sep|><|close|>tools<|sep|>"#;
     let text = format!("Hi<|close|>response<|sep|>{call}<|close|>message<|sep|>");
