@@ -155,6 +155,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Membership on etcd](membership.md)
 - [Encrypting a gateway's links](encrypted-links.md)
+- [Proving the secret on the links to vLLM](links-to-vllm.md)
 - [Changing the secret under load](changing-the-secret.md)
 - [Files as users save them](files-as-users-save-them.md)
 - [Behind a proxy, and on the second day](behind-a-proxy.md)

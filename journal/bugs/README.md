@@ -549,3 +549,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [ID table: a retry of scored prompts got `unavailable` for good, and its reply broke the link](id-table-read-of-scored-prompts-outgrew-its-frame.md)
 - [Gateway: answers with log-probabilities grew past `--memory-mib`](gateway-logprobs-grew-past-its-memory-limit.md)
 - [Usage log: a killed gateway's delivered tokens were never billed, in four ways](usage-log-lost-a-killed-gateways-bills.md)
+- [Engine link and renderers: a process with no secret was taken for a vLLM](stranger-taken-for-a-vllm.md)

@@ -14,6 +14,7 @@ support     what the connector refuses to start with
 refusals    how such a reason gets to be vLLM's last line
 versions    the versions of vLLM that it works with
 params      what counts of a client's `kv_transfer_params`
+secret      the fleet's, from which keys and signatures are made
 failures    the guard by which an error ends only its own request, and what failed
 hooks       the functions of vLLM's that it wraps
 tier        prefixes that vLLM has evicted, and a pool still has
@@ -31,7 +32,9 @@ jobs        those orders and reports in vLLM's terms
 images      a prompt's images, from its renderer to its engines
 chunks      how far each prompt may advance
 cached      what the engine's blocks and its pool have, by the gateway's names
-secret      what a worker must prove to use the link
+sessions    the handshake and the encryption of that link
+callers     which calls to `routes` are served
+envelopes   the encryption of those calls
 stats       its requests in vLLM's metrics
 engine      how vLLM's engine refuses, ends and pauses their requests
 pauses      which requests those are

@@ -33,6 +33,11 @@ def label_blocks_of(job: Request) -> None:
     _chains[job] = [bytes.fromhex(job.cache_salt or "")]
 
 
+def is_job(request: Request) -> bool:
+    """Whether it has come over the engine link."""
+    return request in _chains
+
+
 def label(request: Request, end: int, group: int) -> int | None:
     """Only a worker's jobs have labels."""
     if (chain := _chains.get(request)) is None or end % NAMED_TOKENS:

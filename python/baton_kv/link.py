@@ -4,19 +4,16 @@ No token passes through the API server. `crates/vllm/src/worker/wire.rs` describ
 The connector alone does not load this.
 """
 
-import hmac
 import json
-import secrets
 import socket
 import struct
 from array import array
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from io import BufferedIOBase
 from queue import SimpleQueue
 from threading import Thread
 from typing import Any
@@ -31,11 +28,10 @@ from .failures import fault, guarded
 from .hooks import ADAPTERS, LISTEN, find
 from .jobs import IMAGES, Event, Inputs, Unprepared, events_of
 from .promises import Promises
-from .secret import proofs
+from .sessions import Session, serve
 from .sidecar import log
 
 HEAD = struct.Struct("<II")
-PROOF_SECONDS = 10
 # So many ended jobs are remembered, until their worker has said which of their pages are spare.
 ENDED_MAX = 32
 # In the engine's queue of input, this marks a function that its thread is to call.
@@ -116,7 +112,7 @@ class Links:
             family = socket.AF_INET6 if ":" in host else socket.AF_INET
             listener = socket.create_server((host, 0), family=family)
             self._ports[host] = listener.getsockname()[1]
-            _start(self._accept, listener)
+            _start(serve, listener, partial(_start, self._serve))
         return self._ports[host]
 
     def tell(self, request: Request, event: Event) -> None:
@@ -131,34 +127,25 @@ class Links:
         staging = {"promise": promise, "cached_tokens": cached_tokens, "handle": json.dumps(handle)}
         self.tell(request, {"Staging": staging})
 
-    def _accept(self, listener: socket.socket) -> None:
-        while True:
-            with suppress(OSError):
-                _start(self._serve, listener.accept()[0])
-
-    def _serve(self, peer: socket.socket) -> None:
+    def _serve(self, session: Session) -> None:
         link = Link()
-        with peer, peer.makefile("rb") as reader, suppress(OSError, EOFError):
-            if not _knows_the_secret(peer, reader):
-                return log.warning("Baton refused a worker that does not have this vLLM's secret")
-            _start(_write, peer, link.frames)
+        with closing(session), suppress(OSError):
+            _start(_write, session, link.frames)
             self._call(self._links.add, link)
             slow_lane = ThreadPoolExecutor(1, "baton-images")
             try:
-                self._read_orders(link, reader, slow_lane)
+                self._read_orders(link, session, slow_lane)
             finally:
                 slow_lane.shutdown(cancel_futures=True)
                 self._call(self._close, link)
 
-    def _read_orders(
-        self, link: Link, reader: BufferedIOBase, slow_lane: ThreadPoolExecutor
-    ) -> None:
+    def _read_orders(self, link: Link, session: Session, slow_lane: ThreadPoolExecutor) -> None:
         """Images take long to process. Only their own job's later orders wait for that."""
         slow: dict[int, Future[None]] = {}
         while True:
-            text_bytes, words = HEAD.unpack(_read(reader, HEAD.size))
-            order = json.loads(_read(reader, text_bytes))
-            tokens = array("I", _read(reader, 4 * words)).tolist()
+            text_bytes, words = HEAD.unpack(session.read(HEAD.size))
+            order = json.loads(session.read(text_bytes))
+            tokens = array("I", session.read(4 * words)).tolist()
             slow = {job: it for job, it in slow.items() if not it.done()}
             if order.get("job") in slow or order.get("start", {}).get(IMAGES):
                 slow[order["job"]] = slow_lane.submit(self._obey, link, order, tokens)
@@ -290,30 +277,12 @@ def _guard(request: Request, act: Callable[[Request], object]) -> None:
     act(request)
 
 
-def _knows_the_secret(peer: socket.socket, reader: BufferedIOBase) -> bool:
-    peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-    peer.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-    peer.settimeout(PROOF_SECONDS)
-    peer.sendall(challenge := secrets.token_bytes(32))
-    proof = _read(reader, 32)
-    is_known = any(hmac.compare_digest(proof, it) for it in proofs(b"engine link" + challenge))
-    peer.sendall(bytes([is_known]))
-    peer.settimeout(None)
-    return is_known
-
-
-def _read(reader: BufferedIOBase, count: int) -> bytes:
-    if len(data := reader.read(count)) < count:
-        raise EOFError
-    return data
-
-
-def _write(peer: socket.socket, frames: SimpleQueue[bytes | None]) -> None:
+def _write(session: Session, frames: SimpleQueue[bytes | None]) -> None:
     """A worker that does not read holds up no step. What waits for it ends with its streams."""
     with suppress(OSError):
         while frame := frames.get():
-            peer.sendall(frame)
-        peer.shutdown(socket.SHUT_RDWR)
+            session.write(frame)
+        session.socket.shutdown(socket.SHUT_RDWR)
 
 
 def _start(function: Callable[..., None], *arguments: object) -> None:

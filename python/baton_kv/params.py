@@ -4,14 +4,20 @@ vLLM itself would take a prompt from `prompt_token_ids`, and the positions of it
 `mrope_position_delta`. So every key that is not listed here is dropped before vLLM can read it.
 """
 
+import hmac
+import json
 import re
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
 
+from .secret import accepts_unproven_peers, proofs
+
 # Which half of the work to do, whom to ask and for how much, and the figure that prefill has for the answer's usage.
 ROUTERS_KEYS = {"do_remote_decode", "do_remote_prefill", "baton_agents", "baton_salt"}
-ROUTERS_KEYS |= {"baton_cut", "baton_adapter", "remote_prefill_cached_tokens"}
+ROUTERS_KEYS |= {"baton_cut", "baton_adapter", "baton_signature", "remote_prefill_cached_tokens"}
+# Those that name sidecars to dial.
+ADDRESS_KEYS = "baton_agents", "baton_holder"
 # How many of a prompt's last tokens are its answer so far.
 LOGGED = "baton_logged"
 # Baton's own worker sends these too.
@@ -54,6 +60,25 @@ def keep_only(keys: Collection[str], params: object) -> None:
     if isinstance(params, dict):
         for key in params.keys() - keys:
             del params[key]
+
+
+def signature_of(sources: object) -> str:
+    """By which a vLLM vouches for its own sidecars."""
+    return _signatures(sources)[0]
+
+
+def drop_unsigned_addresses(params: dict[str, Any]) -> None:
+    if accepts_unproven_peers():
+        return
+    given = params.get("baton_signature")
+    given = given if isinstance(given, str) and given.isascii() else ""
+    for key in params.keys() & ADDRESS_KEYS:
+        if not any(hmac.compare_digest(given, it) for it in _signatures(params[key])):
+            del params[key]
+
+
+def _signatures(sources: object) -> list[str]:
+    return [it.hex() for it in proofs(b"sidecars" + json.dumps(sources).encode())]
 
 
 def read_wanted(params: dict[str, Any], ranks: int) -> Wanted:

@@ -25,6 +25,8 @@ from typing import Any, NamedTuple
 
 import torch
 
+from .secret import has_secret
+
 # Under vLLM's logger, so that it shares that one's handler and format.
 log = logging.getLogger("vllm.baton")
 
@@ -82,7 +84,7 @@ def transport_flags(setting: Callable[[str, Any], Any]) -> tuple[str, ...]:
 
 
 def check_secret() -> None:
-    if not (os.environ.get("BATON_SECRET", "").strip() or os.environ.get("BATON_SECRET_FILE")):
+    if not has_secret():
         raise ValueError(
             "BatonConnector has no secret: set BATON_SECRET, or BATON_SECRET_FILE, to the same "
             "long random text for every instance"

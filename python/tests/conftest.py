@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 from clients import Judge
-from fleet import LOGS, MODEL, Vllm, running
+from fleet import LOGS, MODEL, SECRET, Vllm, running
 from safetensors.torch import load_file, save_file
 
 # These files take minutes. They start first, so that none is left to run alone at the end.
@@ -40,6 +40,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     Vllm.is_like_gpu = not config.getoption("--stock-vllm")
+    # For the connectors and signatures in this process. No server inherits it.
+    os.environ["BATON_SECRET"] = SECRET
 
 
 @pytest.hookimpl(trylast=True)

@@ -11,11 +11,12 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, TypeVar
+from unittest import mock
 
 import httpx
 import psutil
@@ -46,6 +47,18 @@ def wait_until(look: Callable[[], T | None], what: str, within_s: float = PATIEN
         assert time.monotonic() < deadline, f"waited {within_s} s until {what}"
         time.sleep(0.2)
     return found
+
+
+def with_secret(secret: str = SECRET) -> AbstractContextManager[object]:
+    return mock.patch.dict(os.environ, BATON_SECRET=secret, BATON_SECRET_FILE="")
+
+
+def signed(key: str, sources: object) -> dict[str, Any]:
+    """Part of `kv_transfer_params`, as a vLLM of the fleet would give it."""
+    # The programs in this folder run with no wheel on their path.
+    from baton_kv.params import signature_of
+
+    return {key: sources, "baton_signature": signature_of(sources)}
 
 
 def python_path(wheel: Path, version: str = VERSION) -> str:

@@ -14,7 +14,7 @@ from pathlib import Path
 from statistics import median
 
 from clients import Json
-from fleet import HTTP, MODEL, TARGET, Server, running
+from fleet import HTTP, MODEL, SECRET, TARGET, Server, running
 from gateway import Node, Table
 
 LOGS = TARGET / "logs" / "measure-renders"
@@ -29,6 +29,8 @@ def renderer_with_no_weights() -> Server:
     renderer.command += ["--host", renderer.host, "--port", str(renderer.port)]
     renderer.command += ["--middleware", "baton_kv.routes.Routes"]
     renderer.environment["VLLM_ALLOW_LONG_MAX_MODEL_LEN"] = "1"
+    # It is also timed with no gateway.
+    renderer.environment |= {"BATON_SECRET": SECRET, "BATON_INSECURE_UNPROVEN_PEERS": "true"}
     return renderer
 
 

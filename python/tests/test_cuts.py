@@ -6,6 +6,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
+from fleet import signed
 from toy_engine import BLOCK, WINDOW, Engine, Layer, engines
 from vllm import SamplingParams
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
@@ -187,7 +188,7 @@ def test_a_later_turn_loads_the_last_answer_from_its_decode(pair: list[Engine]) 
         pytest.skip("only a trunk shows where another pool's checkpoint is")
     for count in (2 * BLOCK, 3 * BLOCK + 3):
         answer = handed_off(pair, first := text(2 * BLOCK + 5), count)
-        holder = {"baton_holder": [decode.worker.get_handshake_metadata().calls]}
+        holder = signed("baton_holder", [decode.worker.get_handshake_metadata().calls])
         found = hit(prefill, first + answer + text(9), **holder, baton_wait_ms=60_000)
         assert found == prefill.connector.groups.aligned(len(first) + count - 1)
 
@@ -296,7 +297,7 @@ def test_cancels_and_preemptions_in_small_caches(shape: str, retention: int | No
         assert any(it.num_preemptions for it in answers.values()) or FULL not in SHAPES[shape]
         # Every checkpoint that was saved meanwhile is right too.
         for prompt, answer in zip(prompts, wanted, strict=True):
-            holder = {"baton_holder": [decode.worker.get_handshake_metadata().calls]}
+            holder = signed("baton_holder", [decode.worker.get_handshake_metadata().calls])
             hit(prefill, prompt + answer, **holder, baton_wait_ms=60_000)
 
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import pytest
 from clients import Answer, Json, Judge, ask, at_once, chat, load, prefill_half, prose, salted, user
-from fleet import BLOCK_TOKENS, HTTP, Vllm, wait_until
+from fleet import BLOCK_TOKENS, HTTP, Vllm, signed, wait_until
 from gateway import Fleet, Stream, behind_gateways, engine, plainly
 from gateway import Judge as StreamJudge
 
@@ -55,7 +55,7 @@ def as_prefill(request: Json, holder: Vllm | None = None, wait_ms: int = 60_000)
     params: Json = {"do_remote_decode": True}
     if holder:
         address = HTTP.get(f"{holder.url}/baton/engine").json()["tier"]["addresses"]
-        params |= {"baton_holder": [address], "baton_wait_ms": wait_ms}
+        params |= signed("baton_holder", [address]) | {"baton_wait_ms": wait_ms}
     return request | {"kv_transfer_params": params}
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from clients import chat, prose
 from exactly import hand_off, text
-from fleet import HTTP, Vllm, started, wait_until
+from fleet import HTTP, Vllm, signed, started, wait_until
 from gateway import Fleet, Judge, Stream, behind_gateways, engine, plainly
 from tiny_models import WINDOW_TOKENS, tiny_model
 from wrong_cuts import is_wrong_with, with_wrong_cuts
@@ -37,7 +37,7 @@ class Model:
         self.caches = "--no-enable-prefix-caching" not in self.flags
 
     def error(self, start: list[int], salt: str) -> tuple[float, list[int]]:
-        holder = {"baton_holder": [self.holder], "baton_wait_ms": 60_000}
+        holder = signed("baton_holder", [self.holder]) | {"baton_wait_ms": 60_000}
         return hand_off(self.plain, self.prefill, self.decode, start, salt, **holder)
 
     def computed(self) -> float:

@@ -10,7 +10,6 @@ from matching import COMPILER, STRING, tag
 from test_arguments import forced_call, taking
 from trier import Trier
 
-from baton_kv.params import read_wanted
 from baton_kv.trials import Unfit
 
 
@@ -47,8 +46,3 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_grammar(grammar[1])
         assert time.process_time() - began < 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_the_connector_alone_dials_no_address_that_a_client_made_up() -> None:
-    assert read_wanted({"baton_agents": ["127.0.0.1:1"]}, ranks=1).sources == []

@@ -59,6 +59,9 @@ class Container(Server):
                 word = word.replace(old, new)
             self.command += [] if word.startswith(("--etcd=", "--ids=")) else [word]
         self.command += flags
+        if "BATON_SECRET_FILE" in variables:
+            file = variables["BATON_SECRET_FILE"].replace("/etc/baton/", changes["/etc/baton/"])
+            self.environment["BATON_SECRET_FILE"] = file
 
 
 @pytest.mark.skipif(not HELM and "CI" not in os.environ, reason="it needs helm")

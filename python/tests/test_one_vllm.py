@@ -16,6 +16,7 @@ from link import Link
 from scenarios import last_tokens_only
 
 from baton_kv.params import JOB_PREFIX
+from baton_kv.sessions import Unproven
 
 
 @pytest.fixture(scope="module")
@@ -88,8 +89,8 @@ def test_what_batons_worker_asks_of_the_engine(vllm: Vllm) -> None:
 
 
 def test_the_link_is_only_for_a_worker_with_the_secret(vllm: Vllm) -> None:
-    with closing(Link(vllm, "another secret")) as link:
-        assert not link.is_accepted and link.reader.read() == b""
+    with pytest.raises(Unproven):
+        Link(vllm, "another secret")
 
 
 def test_a_prompt_advances_only_as_it_is_allowed(vllm: Vllm, link: Link) -> None:

@@ -223,10 +223,17 @@ def test_a_vllm_that_is_stopping_says_so(trier: Trier, path: str) -> None:
         threads.shutdown()
 
 
+@pytest.fixture
+def plain_calls(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("BATON_INSECURE_UNPROVEN_PEERS", "true")
+
+
+@pytest.mark.usefixtures("plain_calls")
 def test_a_prefills_worker_is_answered_only_once_a_grammar_can_be_tried(trier: Trier) -> None:
     routes, app, send = Routes(mock.AsyncMock()), mock.Mock(), mock.AsyncMock()
     routes.model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
     scope = {"type": "http", "path": "/baton/engine", "app": app, "server": ("::1", 80)}
+    scope["headers"] = []
     scope["query_string"], app.state.engine_client.engine_core.engine_ranks_managed = b"", [0]
     with mock.patch("baton_kv.routes._engine", return_value={}):
         trier.loop.run_until_complete(routes(scope, mock.AsyncMock(), send))
@@ -236,12 +243,13 @@ def test_a_prefills_worker_is_answered_only_once_a_grammar_can_be_tried(trier: T
     assert is_ready and send.call_args.args[0]["body"] == b"{}"
 
 
+@pytest.mark.usefixtures("plain_calls")
 def test_a_renderer_reads_its_model_once_and_says_that_it_is_starting(trier: Trier) -> None:
     routes, loaded = Routes(mock.AsyncMock()), Event()
     model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
 
     async def probe() -> int:
-        scope = {"type": "http", "path": model.prefix, "app": mock.Mock()}
+        scope = {"type": "http", "path": model.prefix, "app": mock.Mock(), "headers": []}
         await routes(scope, mock.AsyncMock(), send := mock.AsyncMock())
         return int(send.call_args_list[0].args[0]["status"])
 
@@ -265,6 +273,7 @@ def test_a_renderer_reads_its_model_once_and_says_that_it_is_starting(trier: Tri
     assert read.call_count == 1
 
 
+@pytest.mark.usefixtures("plain_calls")
 @pytest.mark.parametrize("is_servable", [True, False])
 def test_a_renderer_with_no_worker_loads_before_it_serves(trier: Trier, is_servable: bool) -> None:
     routes, app = Routes(inner := mock.AsyncMock()), mock.Mock()

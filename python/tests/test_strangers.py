@@ -1,6 +1,7 @@
 """Forged `kv_transfer_params`, and peers with no secret, another secret, model or layout."""
 
 import random
+import select
 import shutil
 import socket
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from typing import Any
 
 import pytest
 from clients import Answer, Json, Judge, ask, at_once, chat, load, prefill_half, prose, salted, user
-from fleet import MODEL, PATIENCE_S, Fleet, Vllm, behind_a_router, running
+from fleet import MODEL, PATIENCE_S, Fleet, Vllm, behind_a_router, running, signed
 from safetensors.numpy import load_file, save_file
 from scenarios import expect_recovery, patient
 
@@ -35,10 +36,10 @@ def test_forged_parameters_harm_no_request(fleet: Fleet, judge: Judge) -> None:
     junk = [None, True, -1, 1e99, "", "\0\n", "f" * 100_000, [], [[]], [None], {"a": 1}]
     addresses = [own, "0.0.0.0:0", "[::]:1", "127.0.0.1:99999", "example.com:80", f"{real}\n"]
     addresses += [url.removeprefix("http://") for url in (fleet.prefill.admin(), fleet.decode.url)]
-    fields = ["baton_agents", "baton_salt", "do_remote_prefill", "do_remote_decode"]
+    fields = ["baton_agents", "baton_signature", "baton_salt", "do_remote_prefill", "do_remote_decode"]
     forgeries = [{field: value} for field in fields for value in junk]
-    forgeries += [{"baton_agents": [address]} for address in addresses]
-    forgeries += [{"baton_agents": [real] * 2}, {"baton_salt": "00"}]
+    forgeries += [signed("baton_agents", [address]) for address in addresses]
+    forgeries += [signed("baton_agents", [real] * 2), {"baton_salt": "00"}]
     with load(*patient(fleet, 2)) as bystanders:
         answers = at_once(lambda changes: forged(fleet, **changes), forgeries, clients=6)
     judge.expect(answers, "error")
@@ -47,8 +48,17 @@ def test_forged_parameters_harm_no_request(fleet: Fleet, judge: Judge) -> None:
     expect_recovery(fleet, judge)
 
 
+def test_the_connector_alone_dials_no_address_that_a_client_made_up(
+    fleet: Fleet, judge: Judge
+) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        answer = forged(fleet, baton_agents=[f"127.0.0.1:{listener.getsockname()[1]}"])
+        assert judge([answer]) == {"error": 1}
+        assert not select.select([listener], [], [], 0)[0], "it was dialled"
+
+
 def overheard(fleet: Fleet, judge: Judge, request: Json, relays: bool) -> int:
-    """The bytes that decode sends to a stranger, who is silent or passes everything to prefill."""
+    """The bytes that decode sends to a stranger at a signed address, who is silent or passes everything to prefill."""
     request = prefill_half(fleet.prefill, salted(request))
     host, port = request["kv_transfer_params"]["baton_agents"][0].split(":")
 
@@ -64,7 +74,8 @@ def overheard(fleet: Fleet, judge: Judge, request: Json, relays: bool) -> int:
 
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
         listener.settimeout(PATIENCE_S)
-        request["kv_transfer_params"]["baton_agents"] = [f"127.0.0.1:{listener.getsockname()[1]}"]
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        request["kv_transfer_params"] |= signed("baton_agents", [address])
         answer = pool.submit(ask, fleet.decode, request)
         with listener.accept()[0] as decode, socket.create_connection((host, int(port))) as prefill:
             counts = list(pool.map(copy, [decode, prefill], [prefill, decode]))

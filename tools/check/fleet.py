@@ -72,7 +72,7 @@ class Node:
         self.memory.mkdir()
         has_engine = self.fleet.stand_in and self.role in ("gateway", "prefill", "decode")
         holder = [sys.executable, "-B", sampler.__file__, str(self.number)] if has_engine else ["sleep", "infinity"]
-        self.holder = subprocess.Popen(["unshare", "--net", *holder])
+        self.holder = subprocess.Popen(["unshare", "--net", *holder], env=os.environ | {"BATON_SECRET_FILE": str(self.fleet.directory / "secret")})
         while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             await asyncio.sleep(0.005)
         n = self.number

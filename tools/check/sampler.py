@@ -10,11 +10,18 @@ import functools
 import json
 import os
 import random
+import socket
 import struct
 import sys
+import threading
+from pathlib import Path
 from typing import Any
 
 from model import MASK, SYLLABLES, mix, prompt_ids
+
+# It proves the secret with the connector's own code, which needs no vLLM.
+sys.path.append(str(Path(__file__).parents[2] / "python"))
+from baton_kv import envelopes, sessions
 
 PORT, LINK_PORT = 9000, 9001
 CHECKS, DRAWS, MAKERS = 256, 32, 32  # Together, all 18 bits of a word of three syllables.
@@ -54,11 +61,12 @@ def description(path: str) -> bytes:
     return json.dumps(facts).encode() if path != "/metrics" else b""
 
 
-async def link(machine: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def link(machine: int, session: sessions.Session) -> None:
     """The engine link, for any worker. It computes each prompt as one chunk."""
     def report(job: int, event: object) -> None:
         text = json.dumps({"Step": [[job, event]]}).encode()
-        writer.write(struct.pack("<II", len(text), 0) + text)
+        with contextlib.suppress(OSError):
+            session.write(struct.pack("<II", len(text), 0) + text)
 
     async def run(job: int, body: dict[str, Any], tokens: list[int]) -> None:
         if (body["kv_transfer_params"] or {}).get("do_remote_decode"):
@@ -73,13 +81,12 @@ async def link(machine: int, reader: asyncio.StreamReader, writer: asyncio.Strea
             report(job, {"Tokens": [[token], None if left else "length"]})
 
     jobs: dict[int, asyncio.Task[None]] = {}
-    with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
-        writer.write(bytes(32) + b"\1")
-        await reader.readexactly(32)
+    read = functools.partial(asyncio.to_thread, session.read)
+    with contextlib.closing(session), contextlib.suppress(OSError):
         while True:
-            text_bytes, words = struct.unpack("<II", await reader.readexactly(8))
-            order = json.loads(await reader.readexactly(text_bytes))
-            tokens = [*struct.unpack(f"<{words}I", await reader.readexactly(4 * words))]
+            text_bytes, words = struct.unpack("<II", await read(8))
+            order = json.loads(await read(text_bytes))
+            tokens = [*struct.unpack(f"<{words}I", await read(4 * words))]
             if "start" in order:
                 jobs[order["job"]] = asyncio.create_task(run(order["job"], order["start"], tokens))
             elif "stop" in order and (task := jobs.pop(order["job"], None)):
@@ -90,23 +97,27 @@ async def link(machine: int, reader: asyncio.StreamReader, writer: asyncio.Strea
 
 async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
-        head = ""
-        while "connection: close" not in head:
-            head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
-            path, length = head.split()[1].partition("?")[0], int(head.partition("content-length:")[2].partition("\r")[0] or 0)
-            body = json.loads(await reader.readexactly(length) or "{}")
+        headers: dict[str, str] = {}
+        while headers.get("connection", "").lower() != "close":
+            line, *fields = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
+            headers, path = {name.lower(): value for name, _, value in (it.partition(": ") for it in fields)}, line.split()[1]
+            envelope = envelopes.Envelope(headers[envelopes.HEADER]) if envelopes.HEADER in headers else None
+            data = await reader.readexactly(int(headers.get("content-length", 0)))
+            body = json.loads(envelope.open(data)) if envelope and data else {}
             if path.endswith("/render"):
                 params = dict(max_tokens=body.get("max_completion_tokens") or body.get("max_tokens"))
                 rendered = dict(token_ids=render("chat" if "messages" in body else "completions", body), sampling_params=params)
                 reply = json.dumps(rendered if "messages" in body else [rendered]).encode()
             else:
                 reply = description(path)
-            writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%s" % (len(reply), reply))
+            proof, reply = envelope.answer(200, reply) if envelope else ("", reply)
+            writer.write(f"HTTP/1.1 200 OK\r\n{envelopes.HEADER}: {proof}\r\ncontent-length: {len(reply)}\r\n\r\n".encode() + reply)
 
 
 async def main(machine: int) -> None:
     assert machine < MAKERS, "a token cannot name so many machines"
-    await asyncio.start_server(functools.partial(link, machine), "127.0.0.1", LINK_PORT)
+    loop, listener = asyncio.get_running_loop(), socket.create_server(("127.0.0.1", LINK_PORT))
+    threading.Thread(target=sessions.serve, args=[listener, lambda it: asyncio.run_coroutine_threadsafe(link(machine, it), loop)], daemon=True).start()
     server = await asyncio.start_server(serve, "0.0.0.0", PORT, backlog=2000)
     await server.serve_forever()
 

@@ -174,7 +174,8 @@ impl Fetches {
         }
         self.outcomes[Outcome::Malformed as usize] += 1;
         let error = "kv_transfer_params does not name a sidecar for each rank: pass on what prefill \
-            answered, and give both BatonConnector and the same tensor parallelism";
+            answered, with its signature, and give both BatonConnector of this release, the same \
+            BATON_SECRET and the same tensor parallelism";
         self.answers.push_back(Answer::Failed { id, error: error.into(), failure: None });
     }
 

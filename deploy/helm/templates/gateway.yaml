@@ -19,7 +19,7 @@ spec:
       {{- include "baton.spread" $labels | nindent 6 }}
       {{- include "baton.pod" true | nindent 6 }}
       {{- if $isReal }}
-      # Each starts before the gateway, and stops after it. Prompts reach it in plain HTTP, so it is on loopback.
+      # Each starts before the gateway, and stops after it. vLLM's own routes have no password, so it is on loopback.
       initContainers:
         {{- range $models }}
         {{- $health := printf "import urllib.request; urllib.request.urlopen('http://127.0.0.1:%d/health')" (int .port) }}
@@ -41,6 +41,7 @@ spec:
             {{- include "baton.vllmArgs" . | nindent 12 }}
           env:
             {{- include "baton.vllmEnv" . | nindent 12 }}
+            - {name: BATON_SECRET_FILE, value: /etc/baton/secret}
           startupProbe:
             exec: {command: [python3, -c, {{ quote $health }}]}
             timeoutSeconds: 5
@@ -52,6 +53,7 @@ spec:
           {{- include "baton.resources" (dict "cpu" 2 "memory" "4Gi") | nindent 10 }}
           {{- include "baton.restricted" . | nindent 10 }}
           volumeMounts:
+            - {name: secret, mountPath: /etc/baton, readOnly: true}
             - {name: models, mountPath: /models, readOnly: true}
             - {name: scratch, mountPath: /tmp}
         {{- end }}

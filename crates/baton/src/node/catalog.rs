@@ -11,12 +11,12 @@ use baton_gateway::shell::GatewayShell;
 use baton_gateway::{ModelCard, ModelCards};
 use baton_model::{ContextLength, FakeTokenizer};
 use baton_openai::{Catalog, CatalogEntry, Model, Vllm};
-use baton_runtime::client::Server;
-use baton_runtime::{Driver, Mutex};
+use baton_runtime::client::{Server, Unproven};
+use baton_runtime::{Driver, Mutex, Secret};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use super::vllm::with_key;
+use super::vllm::with_credentials;
 
 /// How long one renderer has to describe its model, before the next is asked.
 const DESCRIPTION_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -29,6 +29,8 @@ pub(super) struct Cataloguer {
     catalog: Catalog,
     driver: Driver<GatewayShell>,
     runtime: Handle,
+    secret: Secret,
+    unproven: Unproven,
     /// The gateway's `--vllm`.
     own_renderers: Vec<Server>,
     /// Its `--max-model-len`.
@@ -58,21 +60,30 @@ impl Cataloguer {
     /// `first` is a model whose renderer has been met already.
     pub(super) fn start(
         driver: &Driver<GatewayShell>,
-        own_renderers: Vec<Server>,
+        (secret, unproven): (Secret, Unproven),
+        own_renderers: &[Server],
         context: Option<ContextLength>,
         first: Option<(&str, Vllm)>,
     ) -> Catalog {
         let catalog = Catalog::default();
+        let own_renderers = own_renderers
+            .iter()
+            .map(|it| with_credentials(it.clone(), &secret, unproven))
+            .collect();
         let cataloguer = Arc::new(Self {
             catalog: catalog.clone(),
             driver: driver.clone(),
             runtime: Handle::current(),
+            secret,
+            unproven,
             own_renderers,
             context,
             offset: rand::random::<u16>().into(),
             state: Mutex::default(),
         });
         if let Some((name, vllm)) = first {
+            // These follow a change of the secret.
+            vllm.set_servers(cataloguer.own_renderers.clone());
             cataloguer.adopt(name.into(), vllm, Tokenizer::Own);
         }
         driver.with(|shell, _| {
@@ -128,7 +139,9 @@ impl Cataloguer {
     }
 
     fn named_renderers(&self, card: &ModelCard) -> Vec<Server> {
-        let servers = card.renderers.keys().map(|address| with_key(Server::at(address.clone())));
+        let servers = card.renderers.keys().map(|address| {
+            with_credentials(Server::at(address.clone()), &self.secret, self.unproven)
+        });
         let (first, others) = servers.partition(|it| card.renderers[it.address()]);
         [first, others].map(|servers| rotated(servers, self.offset)).concat()
     }

@@ -295,6 +295,8 @@ pub(super) async fn find(
 
 #[cfg(test)]
 mod tests {
+    use baton_runtime::Secret;
+    use baton_runtime::client::Unproven;
     use serde_json::json;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
@@ -341,6 +343,22 @@ mod tests {
             }
         });
         server
+    }
+
+    #[tokio::test]
+    async fn a_renderer_that_proves_nothing_gets_a_prompt_only_by_the_operators_setting() {
+        let bodies = Arc::new(AtomicUsize::new(0));
+        let count = bodies.clone();
+        let stranger =
+            renderer(move || Some(200 + count.fetch_add(1, Ordering::Relaxed) as u16)).await;
+        let with = |unproven| vec![stranger.clone().with_secret(Secret::new("secret"), unproven)];
+        assert!(Vllm::meet(with(Unproven::Refuse)).await.err().unwrap().contains("did not prove"));
+
+        let vllm = Vllm::meet(with(Unproven::Accept)).await.unwrap();
+        assert_eq!(render_a_greeting(&vllm).await, Ok(()));
+        vllm.set_servers(with(Unproven::Refuse));
+        assert_eq!(render_a_greeting(&vllm).await, Err(NO_ANSWER));
+        assert_eq!(bodies.load(Ordering::Relaxed), 1);
     }
 
     #[tokio::test]

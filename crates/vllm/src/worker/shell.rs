@@ -10,7 +10,6 @@ use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::io::{AsyncWriteExt, split};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -123,17 +122,17 @@ pub async fn attend(
 
 /// Carries orders and reports until the link ends.
 async fn carry(socket: Socket, driver: &Driver<WorkerShell>) -> io::Result<()> {
-    let (mut reader, mut writer) = split(socket);
+    let Socket { mut orders, mut reports } = socket;
     let has_orders = driver.inspect(|shell| shell.has_orders.clone());
     let write = async {
         loop {
             has_orders.notified().await;
-            writer.write_all(&driver.inspect(|shell| mem::take(&mut shell.orders))).await?;
+            orders.send(&driver.inspect(|shell| mem::take(&mut shell.orders))).await?;
         }
     };
     let read = async {
         loop {
-            let report = wire::read(&mut reader).await?;
+            let report = reports.next().await?;
             driver.with(|shell, now| shell.worker.report(now, report));
         }
     };
@@ -413,8 +412,10 @@ impl Admin for WorkerShell {
 
 #[cfg(test)]
 mod tests {
+    use baton_runtime::{Connection, Purpose, encrypt_records, net};
     use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, sink};
     use tokio::net::{TcpListener, TcpStream};
+    use tokio::sync::mpsc;
 
     use super::*;
 
@@ -462,6 +463,7 @@ mod tests {
     /// A vLLM that stands for its own sidecar, and is always healthy. Returns its worker's link.
     async fn link_of_a_worker() -> (Driver<WorkerShell>, TcpStream) {
         let links = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let purpose = Purpose::Engine(links.local_addr().unwrap().port().into());
         let sidecar = server_that_says(json!({"layout": ""})).await;
         let vllm = json!({"identity": "", "pid": 1, "agents": [sidecar.address()], "pool_tokens": 1,
             "block_tokens": 1, "context_tokens": 1, "streams_max": 1, "grammar_backend": "",
@@ -475,13 +477,30 @@ mod tests {
         )
         .unwrap();
         tokio::spawn(attend(driver.clone(), None, drop));
-        let (mut link, _) = links.accept().await.unwrap();
-        link.write_all(&[1; 33]).await.unwrap();
+        let (linked, mut connections) = mpsc::channel(1);
+        tokio::spawn(net::serve(links, Secret::new(""), purpose, async move |connection| {
+            _ = linked.send(connection).await;
+            io::Error::other("the test has it")
+        }));
+        let Connection { stream: mut link, mut session } = connections.recv().await.unwrap();
         let staged = r#"{"Step": [[0, {"Staged": {"cached_tokens": 0, "handle": ""}}]]}"#;
         let frame = [&(staged.len() as u64).to_le_bytes(), staged.as_bytes()].concat();
-        link.write_all(&frame.repeat(3)).await.unwrap();
+        link.write_all(&encrypt_records(&mut session.sending, &frame.repeat(3))).await.unwrap();
         driver.until(|shell| shell.worker.info.is_some()).await;
         (driver, link)
+    }
+
+    #[tokio::test]
+    async fn an_engine_that_only_says_yes_gets_no_link() {
+        let links = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = links.local_addr().unwrap().port();
+        tokio::spawn(async move {
+            let (mut link, _) = links.accept().await?;
+            link.write_all(&[1; 100]).await?;
+            copy(&mut link, &mut sink()).await
+        });
+        let error = wire::connect("127.0.0.1", port, &Secret::new("secret")).await.err();
+        assert_eq!(error.map(|it| it.kind()), Some(io::ErrorKind::InvalidData));
     }
 
     #[tokio::test]

@@ -1,7 +1,7 @@
 //! The engine link on a socket, to `python/baton_kv/link.py` in vLLM's engine.
 //!
-//! The engine sends a challenge, the worker proves that it has the fleet's secret, and the engine
-//! answers with one byte. Then each order and each report is a frame, whose numbers are little-endian:
+//! It has the handshake and the encrypted records of any link between nodes. Within those, each order
+//! and each report is a frame, whose numbers are little-endian:
 //!
 //! ```text
 //! u32: bytes of JSON | u32: words | JSON | words, of 32 bits
@@ -11,20 +11,24 @@
 //! job has to tell: two for the job, and then the token. Every other event is in the JSON.
 
 use std::io;
+use std::ops::Range;
 
 use baton_protocol::{BLOCK_TOKENS, Finish, TokenId};
-use baton_runtime::Secret;
+use baton_runtime::{Cipher, Purpose, RecordReader, Secret, encrypt_records, net};
 use serde::Serialize;
 use serde_json::json;
 use serde_json::value::RawValue;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use super::{Event, Job, Order, Report, Request};
 
 /// Of a frame's JSON, and of its words.
 const LENGTH_MAX: u32 = 1 << 28;
+const HEAD_BYTES: usize = 8;
 const READ_BYTES: usize = 64 << 10;
+
+const NO_REPORT: &str = "it has sent what is no report";
 
 #[derive(Serialize)]
 struct Start {
@@ -33,18 +37,68 @@ struct Start {
     chunk: Option<u32>,
 }
 
-pub(super) type Socket = BufReader<TcpStream>;
+pub(super) struct Socket {
+    pub(super) orders: Orders,
+    pub(super) reports: Reports,
+}
 
-pub(super) async fn connect(address: &str, secret: &Secret) -> io::Result<Socket> {
-    let stream = baton_runtime::connect(address).await?;
+pub(super) struct Orders {
+    stream: OwnedWriteHalf,
+    cipher: Cipher,
+}
+
+pub(super) struct Reports {
+    stream: OwnedReadHalf,
+    records: RecordReader,
+    /// Plain text, of which `unread` is yet to be taken, and then the start of a record.
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+}
+
+/// It has no limit of time, since an engine that is alive may be slow.
+pub(super) async fn connect(host: &str, port: u16, secret: &Secret) -> io::Result<Socket> {
+    let mut stream = baton_runtime::connect(&format!("{host}:{port}")).await?;
     stream.set_nodelay(true)?;
-    let (mut socket, mut challenge) = (BufReader::with_capacity(READ_BYTES, stream), [0; 32]);
-    socket.read_exact(&mut challenge).await?;
-    let proof = secret.proofs(&[b"engine link", &challenge[..]].concat())[0];
-    socket.write_all(proof.as_bytes()).await?;
-    let why = "it has another secret: give it and its worker the same BATON_SECRET or secret file";
-    let is_known = socket.read_u8().await? == 1;
-    is_known.then_some(socket).ok_or(io::Error::new(io::ErrorKind::Unsupported, why))
+    let session = net::answer(&mut stream, secret, Purpose::Engine(port.into())).await?;
+    let (reader, writer) = stream.into_split();
+    let records = RecordReader::new(session.receiving);
+    Ok(Socket {
+        orders: Orders { stream: writer, cipher: session.sending },
+        reports: Reports { stream: reader, records, buffer: Vec::new(), unread: 0..0 },
+    })
+}
+
+impl Orders {
+    /// `frames` are from [`write`].
+    pub(super) async fn send(&mut self, frames: &[u8]) -> io::Result<()> {
+        self.stream.write_all(&encrypt_records(&mut self.cipher, frames)).await
+    }
+}
+
+impl Reports {
+    pub(super) async fn next(&mut self) -> io::Result<Report> {
+        let mut head = self.take(HEAD_BYTES).await?;
+        let (json_bytes, words) = (head.read_u32_le().await?, head.read_u32_le().await?);
+        if json_bytes.max(words) > LENGTH_MAX {
+            return Err(io::Error::other(NO_REPORT));
+        }
+        let frame = self.take((json_bytes + 4 * words) as usize).await?;
+        let (json, words) = frame.split_at(json_bytes as usize);
+        read(json, words)
+    }
+
+    async fn take(&mut self, count: usize) -> io::Result<&[u8]> {
+        while self.unread.len() < count {
+            self.buffer.drain(..self.unread.start);
+            self.buffer.reserve(READ_BYTES);
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.unread = 0..self.records.decrypt(&mut self.buffer, self.unread.len())?;
+        }
+        self.unread.start += count;
+        Ok(&self.buffer[self.unread.start - count..self.unread.start])
+    }
 }
 
 /// Appends its frame. It fails only for a request whose `sampling` or `handle` is not vLLM's.
@@ -85,14 +139,10 @@ pub(super) fn write(order: &Order, layout: Option<&str>, bytes: &mut Vec<u8>) ->
     Ok(())
 }
 
-pub(super) async fn read(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Report> {
-    let (json_bytes, words) = (socket.read_u32_le().await?, socket.read_u32_le().await?);
-    if json_bytes.max(words) > LENGTH_MAX || words % 3 != 0 {
-        return Err(io::Error::other("it has sent what is no report"));
+fn read(json: &[u8], words: &[u8]) -> io::Result<Report> {
+    if !words.len().is_multiple_of(3 * size_of::<u32>()) {
+        return Err(io::Error::other(NO_REPORT));
     }
-    let mut bytes = vec![0; (json_bytes + 4 * words) as usize];
-    socket.read_exact(&mut bytes).await?;
-    let (json, words) = bytes.split_at(json_bytes as usize);
     let mut report = serde_json::from_slice(json)?;
     let Report::Step(events) = &mut report else { return Ok(report) };
     for (_, event) in events.iter_mut() {
@@ -115,29 +165,28 @@ pub(super) async fn read(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Re
 mod tests {
     use super::*;
 
-    async fn events_in(json: &str, words: &[u32]) -> io::Result<String> {
-        let bytes = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
-        let frame = [bytes(&[json.len() as u32, words.len() as u32]), json.into(), bytes(words)];
-        let Report::Step(events) = read(&mut &frame.concat()[..]).await? else { unreachable!() };
+    fn events_in(json: &str, words: &[u32]) -> io::Result<String> {
+        let words = Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes()));
+        let Report::Step(events) = read(json.as_bytes(), &words)? else { unreachable!() };
         Ok(format!("{events:?}"))
     }
 
-    #[tokio::test]
-    async fn a_step_has_one_event_for_each_job_and_its_tokens() {
+    #[test]
+    fn a_step_has_one_event_for_each_job_and_its_tokens() {
         let tokens = |ids: &[u32]| Event::Tokens(ids.iter().copied().map(TokenId).collect(), None);
         let wanted =
             [(Job(3), Event::Copied), (Job(1), tokens(&[7, 8])), (Job(1 << 32 | 1), tokens(&[9]))];
-        let events = events_in(r#"{"Step": [[3, "Copied"]]}"#, &[1, 0, 7, 1, 0, 8, 1, 1, 9]).await;
+        let events = events_in(r#"{"Step": [[3, "Copied"]]}"#, &[1, 0, 7, 1, 0, 8, 1, 1, 9]);
         assert_eq!(events.unwrap(), format!("{wanted:?}"));
-        assert!(events_in(r#"{"Step": []}"#, &[1, 0]).await.is_err());
+        assert!(events_in(r#"{"Step": []}"#, &[1, 0]).is_err());
     }
 
-    #[tokio::test]
-    async fn only_the_token_that_stops_an_answer_loses_its_text() {
+    #[test]
+    fn only_the_token_that_stops_an_answer_loses_its_text() {
         for (finish, last) in [(Finish::Stop, TokenId(2).as_stop()), (Finish::Length, TokenId(2))] {
             let json = json!({"Step": [[1, {"Tokens": [[2, 2], finish]}]]}).to_string();
             let wanted = [(Job(1), Event::Tokens(vec![TokenId(2), last], Some(finish)))];
-            assert_eq!(events_in(&json, &[]).await.unwrap(), format!("{wanted:?}"));
+            assert_eq!(events_in(&json, &[]).unwrap(), format!("{wanted:?}"));
         }
     }
 }

@@ -33,7 +33,7 @@ impl Patient {
         let (to_renderer, (to_table, ids)) = (Relay::to(renderer), stage.relays_to_table());
         let files = tempfile::tempdir().unwrap();
         let flags = format!(
-            "{name} --vllm http://{} --usage-log-buffer 20 --usage-log {}/usage",
+            "{name} --vllm http://{} --insecure-unproven-peers --usage-log-buffer 20 --usage-log {}/usage",
             to_renderer.address,
             files.path().display()
         );
@@ -60,7 +60,7 @@ impl Patient {
     }
 }
 
-/// Plays a vLLM that has the fake model's vocabulary, and returns its address.
+/// Plays a vLLM that has the fake model's vocabulary and no secret, and returns its address.
 fn start_renderer() -> String {
     let listener = TcpListener::bind((own_loopback(), 0)).unwrap();
     let address = listener.local_addr().unwrap().to_string();
