@@ -550,3 +550,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Gateway: answers with log-probabilities grew past `--memory-mib`](gateway-logprobs-grew-past-its-memory-limit.md)
 - [Usage log: a killed gateway's delivered tokens were never billed, in four ways](usage-log-lost-a-killed-gateways-bills.md)
 - [Engine link and renderers: a process with no secret was taken for a vLLM](stranger-taken-for-a-vllm.md)
+- [`baton keep`: a detached vLLM outlived a worker and a keeper that were killed together](a-detached-vllm-outlived-worker-and-keeper.md)

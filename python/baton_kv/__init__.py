@@ -30,8 +30,10 @@ Only for Baton's own gateway and worker:
 link        the socket on which the engine takes the worker's orders, and reports each step
 jobs        those orders and reports in vLLM's terms
 images      a prompt's images, from its renderer to its engines
+lanes       where orders wait for those
 chunks      how far each prompt may advance
 cached      what the engine's blocks and its pool have, by the gateway's names
+keeper      no process outlives the worker that started its vLLM
 sessions    the handshake and the encryption of that link
 callers     which calls to `routes` are served
 envelopes   the encryption of those calls
@@ -43,6 +45,7 @@ masks       how it holds an answer to its grammar
 reasoning   where that grammar begins, and the budget for thinking
 routes      what Baton's own gateway and worker ask of a vLLM
 renders     a client's body as tokens, with each of its grammars tried first
+turns       whose render runs next
 trials      the processes that try them, and may die
 grammars    compiles one, for llguidance (`_matcher`, from python/matcher) or xgrammar
 tags        a structural tag as rules, from `schemas`, `arguments`, `objects`, `strings` and `ranges`
@@ -61,8 +64,9 @@ def register() -> None:
     """vLLM calls this in each of its processes. It imports the connector only if that is used."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from . import copy, hooks, media, refusals, versions
+    from . import copy, hooks, keeper, media, refusals, versions
 
+    keeper.end_with_keeper()
     KVConnectorFactory.register_connector("BatonConnector", "baton_kv.connector", "BatonConnector")
     # Dynamo's worker raises an error for a connector that it has not listed. It need only pass the handle on.
     if dynamo := sys.modules.get("dynamo.vllm.kv_connector_protocols"):
