@@ -6,6 +6,7 @@ processes them again. The connector alone does not load this.
 
 import re
 from base64 import b64decode, b64encode
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from io import BytesIO
 from threading import Lock
@@ -33,19 +34,23 @@ DATA_URL = re.compile(r"data:image/[\w.+-]+;base64,")
 REMEMBERED_BYTES_MAX = 1 << 30
 
 
-def check_images(request: dict[str, Any], owner: object) -> list[dict[str, Any]]:
-    """Returns a chat's images, in its order. Each gets a name that no other tenant or salt has, so that
-    no cache of vLLM's can tell one of them what another has sent.
+def check_images(
+    request: dict[str, Any], tenant: str, salt: str
+) -> tuple[list[dict[str, Any]], int]:
+    """Returns a chat's images, in its order, and their pixels. Each gets a name that no other tenant or
+    salt has, so that no cache of vLLM's can tell one of them what another has sent.
     """
     contents = (it.get("content") for it in request.get("messages", ()))
     parts = [part for it in contents if isinstance(it, list) for part in it if "image_url" in part]
     if len(parts) > IMAGES_MAX:
         raise Unfit(f"it may have {IMAGES_MAX} images")
-    if sum(_pixels(it["image_url"]["url"]) for it in parts) > PROMPT_PIXELS_MAX:
+    if (pixels := sum(_pixels(it["image_url"]["url"]) for it in parts)) > PROMPT_PIXELS_MAX:
         raise Unfit(f"its images may have {PROMPT_PIXELS_MAX} pixels in all")
     for part in parts:
-        part["uuid"] = name_of(owner, part["image_url"]["url"])
-    return [{"name": it["uuid"], "url": it["image_url"]["url"]} for it in parts]
+        part["uuid"] = name_of((tenant, salt), part["image_url"]["url"])
+    # By this, engines give tenants turns.
+    lane = {"lane": name_of(tenant)[-16:]}
+    return [{"name": it["uuid"], "url": it["image_url"]["url"]} | lane for it in parts], pixels
 
 
 def _pixels(url: str) -> int:
@@ -87,6 +92,8 @@ class Images:
 
     def __init__(self, core: Any, renderer: Any) -> None:
         self._renderer, self._lock = renderer, Lock()
+        # One image at a time, in order, so each tenant's waits for one of every other's.
+        self._processor = ThreadPoolExecutor(1, "baton-images")
         self._known: LRUCache[str, _Processed] = LRUCache(
             REMEMBERED_BYTES_MAX, lambda it: MultiModalCache.get_item_size(it.tensors)
         )
@@ -117,11 +124,12 @@ class Images:
 
     def _processed(self, image: dict[str, Any]) -> _Processed:
         with self._lock:
-            if (found := self._known.get(image["name"])) is None:
-                found = self._process(image["url"])
-                with suppress(ValueError):
-                    self._known[image["name"]] = found
-            return found
+            found = self._known.get(image["name"])
+        if found is None:
+            found = self._processor.submit(self._process, image["url"]).result()
+            with self._lock, suppress(ValueError):
+                self._known[image["name"]] = found
+        return found
 
     def _process(self, url: str) -> _Processed:
         """As a chat of that image alone, by the code that the renderer ran."""

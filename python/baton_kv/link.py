@@ -10,7 +10,6 @@ import struct
 from array import array
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -26,7 +25,8 @@ from .cached import Cached, label_blocks_of
 from .chunks import Chunks
 from .failures import fault, guarded
 from .hooks import ADAPTERS, LISTEN, find
-from .jobs import IMAGES, Event, Inputs, Unprepared, events_of
+from .jobs import Event, Inputs, Unprepared, events_of
+from .lanes import Lanes
 from .promises import Promises
 from .sessions import Session, serve
 from .sidecar import log
@@ -132,25 +132,19 @@ class Links:
         with closing(session), suppress(OSError):
             _start(_write, session, link.frames)
             self._call(self._links.add, link)
-            slow_lane = ThreadPoolExecutor(1, "baton-images")
+            lanes = Lanes()
             try:
-                self._read_orders(link, session, slow_lane)
+                self._read_orders(link, session, lanes)
             finally:
-                slow_lane.shutdown(cancel_futures=True)
+                lanes.close()
                 self._call(self._close, link)
 
-    def _read_orders(self, link: Link, session: Session, slow_lane: ThreadPoolExecutor) -> None:
-        """Images take long to process. Only their own job's later orders wait for that."""
-        slow: dict[int, Future[None]] = {}
+    def _read_orders(self, link: Link, session: Session, lanes: Lanes) -> None:
         while True:
             text_bytes, words = HEAD.unpack(session.read(HEAD.size))
             order = json.loads(session.read(text_bytes))
             tokens = array("I", session.read(4 * words)).tolist()
-            slow = {job: it for job, it in slow.items() if not it.done()}
-            if order.get("job") in slow or order.get("start", {}).get(IMAGES):
-                slow[order["job"]] = slow_lane.submit(self._obey, link, order, tokens)
-            else:
-                self._obey(link, order, tokens)
+            lanes.run(order, partial(self._obey, link, order, tokens))
 
     def _obey(self, link: Link, order: dict[str, Any], tokens: list[int]) -> None:
         assert self._inputs

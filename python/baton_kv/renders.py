@@ -26,6 +26,7 @@ from .hooks import find
 from .images import check_images, with_images
 from .segments import OWNER
 from .trials import Trials, Unfit, Untried
+from .turns import Abandoned, Turns
 
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"bad_words":']
@@ -65,16 +66,19 @@ def leave_grammars_to_trials(config: Any) -> None:
     backend_xgrammar.validate_xgrammar_grammar = lambda sampling_params: None
 
 
-async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
+async def render(
+    app: ASGIApp, trials: Trials, turns: Turns, scope: Scope, receive: Receive
+) -> Response:
     tenant, salt = _query(scope, "tenant"), _query(scope, "salt")
     body, field = await Request(scope, receive).body(), None
     tried: list[Grammar] = []
     renderer = scope["app"].state.online_renderer
     try:
         request = json.loads(body) if any(it in body for it in FIELDS) else {}
-        field, images = "messages", []
+        field, pixels = "messages", 0
+        images: list[dict[str, Any]] = []
         if b'"image_url":' in body:
-            images = await asyncio.to_thread(check_images, request, (tenant, salt))
+            images, pixels = await asyncio.to_thread(check_images, request, tenant, salt)
             body = json.dumps(request | {"mm_payload": "none"}).encode() if images else body
         banned: set[int] = set()
         if words := request.get(field := "bad_words"):
@@ -107,7 +111,8 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
         clock = Clock(_query(scope, "time"))
         outer, outer_clock = OWNER.set((tenant, salt)), CLOCK.set(clock)
         try:
-            answer = await call(app, scope, body, receive)
+            async with turns.lane(pixels).turn(tenant, receive):
+                answer = await call(app, scope, body)
         finally:
             OWNER.reset(outer)
             CLOCK.reset(outer_clock)
@@ -133,6 +138,8 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
     except (Unfit, RecursionError) as error:
         why = f"`{field}` cannot be used: {error}." if field else "The body is nested too deeply."
         return JSONResponse({"error": {"message": why, "param": field}}, 400)
+    except Abandoned:
+        return Response(status_code=499)
     except Untried:
         return JSONResponse({"error": {"message": "The grammar could not be tried."}}, 429)
     body = clock.stamp(bytes(answer.body))
@@ -143,12 +150,13 @@ def _query(scope: Scope, name: str) -> str:
     return "".join(parse_qs(scope["query_string"].decode()).get(name, []))
 
 
-async def call(app: ASGIApp, scope: Scope, body: bytes, receive: Receive) -> Response:
+async def call(app: ASGIApp, scope: Scope, body: bytes) -> Response:
+    """vLLM is never told of a hang-up: it would return, and leave its threads at work."""
     unread: list[Message] = [{"type": "http.request", "body": body}]
     sent: list[Message] = []
 
     async def replay() -> Message:
-        return unread.pop() if unread else await receive()
+        return unread.pop() if unread else await asyncio.Future[Message]()
 
     async def keep(message: Message) -> None:
         sent.append(message)

@@ -3,9 +3,8 @@ since vLLM's threads go on with it. One that is only waiting is dropped then.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
-from typing import Any
 from weakref import WeakValueDictionary
 
 # vLLM holds all of a render's images at once, unpacked, and processes every render's on one thread.
@@ -25,11 +24,17 @@ class Lane:
         self._tenants_turns = WeakValueDictionary[str, asyncio.Semaphore]()
 
     @asynccontextmanager
-    async def turn(self, tenant: str, hung_up: "asyncio.Future[Any]") -> AsyncIterator[None]:
+    async def turn(
+        self, tenant: str, hang_up: Callable[[], Awaitable[object]]
+    ) -> AsyncIterator[None]:
+        """`hang_up` returns when the caller has gone."""
         own = self._tenants_turns.setdefault(tenant, asyncio.Semaphore(self._for_a_tenant))
         async with AsyncExitStack() as held:
             for turns in own, self._turns:
-                await _unless(hung_up, held.enter_async_context(turns))
+                if turns.locked():
+                    await _unless(hang_up(), held.enter_async_context(turns))
+                else:
+                    await held.enter_async_context(turns)
             yield
 
 
@@ -45,11 +50,12 @@ class Turns:
         return self._few_pixels if pixels <= FEW_PIXELS_MAX else self._many_pixels
 
 
-async def _unless(hung_up: "asyncio.Future[Any]", step: Awaitable[object]) -> None:
-    task = asyncio.ensure_future(step)
+async def _unless(hang_up: Awaitable[object], wait: Awaitable[object]) -> None:
+    tasks = [asyncio.ensure_future(it) for it in (hang_up, wait)]
     try:
-        await asyncio.wait([task, hung_up], return_when=asyncio.FIRST_COMPLETED)
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
-        task.cancel()
-    if hung_up.done():
+        for it in tasks:
+            it.cancel()
+    if tasks[0] in done:
         raise Abandoned

@@ -47,6 +47,7 @@ from baton_kv.routes import (
     _spelling,
     serve_gateway,
 )
+from baton_kv.turns import Turns
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
@@ -76,7 +77,7 @@ def refusal(trier: Trier, parameters: Json, choice: Any = "auto", **fields: Any)
     renderer = SimpleNamespace(get_tokenizer=lambda: AutoTokenizer.from_pretrained(MODEL))
     state = SimpleNamespace(online_renderer=SimpleNamespace(renderer=renderer))
     scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
-    answer = trier.loop.run_until_complete(render(app, trier.trials, scope, receive))
+    answer = trier.loop.run_until_complete(render(app, trier.trials, Turns(), scope, receive))
     return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
 
 
@@ -218,7 +219,7 @@ def test_a_vllm_that_is_stopping_says_so(trier: Trier, path: str) -> None:
 
     scope = {"type": "http", "path": path, "query_string": b"", "app": SimpleNamespace(state=state)}
     for status in (200, 503):
-        answer = serve_gateway(app, trier.trials, scope, receive)
+        answer = serve_gateway(app, trier.trials, Turns(), scope, receive)
         assert trier.loop.run_until_complete(answer).status_code == status
         threads.shutdown()
 
@@ -313,7 +314,7 @@ def rendering(trier: Trier, request: Json, rendered: Json) -> Json:
     config = SimpleNamespace(reasoning_config=SimpleNamespace(reasoning_end_token_ids=[7]))
     state = SimpleNamespace(online_renderer=SimpleNamespace(renderer=renderer), vllm_config=config)
     scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
-    answer = render(JSONResponse(rendered), trier.trials, scope, receive)
+    answer = render(JSONResponse(rendered), trier.trials, Turns(), scope, receive)
     return dict(json.loads(bytes(trier.loop.run_until_complete(answer).body)))
 
 

@@ -1,9 +1,10 @@
 //! The vLLMs that render one model's requests: which is asked, how many renders run at once, and what
 //! happens to a body under which one dies.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use baton_gateway::{Code, Error, Suspects};
@@ -22,8 +23,8 @@ use super::fields::{self, Draft};
 use crate::dialect::options::TOO_LONG;
 use crate::parse_queue::WaitLimit;
 
-/// Renders under way, in all and for the tenants that are hashed to one queue. There a heavy one
-/// counts as several, so that long histories hold others up no more than short ones.
+/// Renders under way, in all and in one tenant's queue. There a heavy one counts as several, so that
+/// long histories hold others up no more than short ones.
 const RENDERS_MAX: usize = 16;
 const RENDERS_PER_QUEUE_MAX: usize = 4;
 
@@ -59,7 +60,8 @@ pub(super) struct Renderers {
     /// In the order in which they are asked.
     servers: Mutex<Arc<[Server]>>,
     renders: Semaphore,
-    queues: [Semaphore; 256],
+    /// Each lasts while its tenant has a render.
+    queues: Mutex<HashMap<Tenant, Weak<Semaphore>>>,
     /// Of the servers' deaths. Its times count from `met_at`.
     suspects: Mutex<Suspects>,
     met_at: Instant,
@@ -72,7 +74,7 @@ impl Renderers {
             context_tokens: Mutex::new(context_tokens),
             servers: Mutex::new(servers.into()),
             renders: Semaphore::new(RENDERS_MAX),
-            queues: std::array::from_fn(|_| Semaphore::new(RENDERS_PER_QUEUE_MAX)),
+            queues: Mutex::default(),
             suspects: Mutex::new(Suspects::default()),
             met_at: Instant::now(),
         }
@@ -134,6 +136,19 @@ impl Renderers {
         }
     }
 
+    fn queue_of(&self, tenant: Tenant) -> Arc<Semaphore> {
+        let mut queues = self.queues.lock();
+        if let Some(queue) = queues.get(&tenant).and_then(Weak::upgrade) {
+            return queue;
+        }
+        if queues.len() == queues.capacity() {
+            queues.retain(|_, it| it.strong_count() > 0);
+        }
+        let queue = Arc::new(Semaphore::new(RENDERS_PER_QUEUE_MAX));
+        queues.insert(tenant, Arc::downgrade(&queue));
+        queue
+    }
+
     async fn render_once(
         &self,
         tenant: Tenant,
@@ -141,7 +156,7 @@ impl Renderers {
         body: BodyDigest,
         draft: &mut Draft,
     ) -> Result<Bytes, Error> {
-        let queue = &self.queues[usize::from(tenant.0[0])];
+        let queue = self.queue_of(tenant);
         let more = TIME_PER_KIB * (draft.request.len() >> 10) as u32
             + TIME_PER_IMAGE * draft.images.count as u32;
         if let WaitLimit::For(time, _) = &mut limit {
@@ -390,13 +405,25 @@ mod tests {
     #[tokio::test]
     async fn a_long_history_is_rendered_only_when_its_tenant_has_no_other_render() {
         let vllm = Vllm::meet(vec![renderer(|| Some(200)).await]).await.unwrap();
-        let _other = vllm.renderers.queues[0].acquire().await;
+        let _other = vllm.renderers.queue_of(Tenant([0; 16])).acquire_owned().await;
         let body = json!({"messages": vec![json!({"role": "user", "content": ""}); 13_000]});
         let body = body.to_string().into_bytes();
         let mut draft = Draft::of(CHAT, &body, vllm.template.renderer()).unwrap();
         let render = vllm.render(Tenant([0; 16]), LIMIT, BodyDigest::of(CHAT, &body), &mut draft);
         assert_eq!(render.await, Err(Error::BUSY));
         assert!(!draft.request.is_empty(), "it was sent");
+    }
+
+    #[tokio::test]
+    async fn no_tenant_waits_in_anothers_queue_and_idle_queues_are_forgotten() {
+        let vllm = Vllm::meet(vec![renderer(|| Some(200)).await]).await.unwrap();
+        let queue_of = |number: u128| vllm.renderers.queue_of(Tenant(number.to_be_bytes()));
+        let fill = |number| queue_of(number).try_acquire_many_owned(RENDERS_PER_QUEUE_MAX as u32);
+        let full = Vec::from_iter((1..300).map(|it| fill(it).unwrap()));
+        assert_eq!(render_a_greeting(&vllm).await, Ok(()));
+        drop(full);
+        (300..10_000).for_each(|it| drop(queue_of(it)));
+        assert!(vllm.renderers.queues.lock().len() < 1000);
     }
 
     #[tokio::test]
