@@ -552,3 +552,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Engine link and renderers: a process with no secret was taken for a vLLM](stranger-taken-for-a-vllm.md)
 - [`baton keep`: a detached vLLM outlived a worker and a keeper that were killed together](a-detached-vllm-outlived-worker-and-keeper.md)
 - [Renderer: one tenant's large images filled its memory, and got other tenants `busy`](one-tenants-images-filled-a-renderer.md)
+- [API keys: a title row was a valid key, and with no keys a tenant's name got its answers](a-title-row-was-an-api-key.md)

@@ -72,7 +72,7 @@ def test_the_manifests_command_lines_serve_a_chat_and_log_its_usage(logs: Path) 
         {"name": it.name, "role": it.name, "address": f"{it.host}:7000", "zone": "east"}
         for it in nodes
     ]
-    files = {"members": json.dumps(members), "secret": SECRET, "api-keys": "ada key"}
+    files = {"members": json.dumps(members), "secret": SECRET, "api-keys": "ada sk-1f0c"}
     for name, text in (files | {"usage.jsonl": ""}).items():
         (logs / name).write_text(text + "\n")
     renderer.prepare(renderer)
@@ -82,7 +82,7 @@ def test_the_manifests_command_lines_serve_a_chat_and_log_its_usage(logs: Path) 
 
     with running(table, renderer, *nodes):
         body = plainly(chat("Hi", max_tokens=5, ignore_eos=True))
-        stream = Stream(body | {"model": MODEL_VALUES["name"]}, tenant="key")
+        stream = Stream(body | {"model": MODEL_VALUES["name"]}, tenant="sk-1f0c")
         assert stream.insist([f"http://{nodes[0].host}:8000"]).finish_reason == "length"
         wait_until(lambda: '"ok"' in (logs / "usage.jsonl").read_text(), "its end was logged")
         assert "vllm:num_requests_running{" in HTTP.get(f"{nodes[2].url}/engine/metrics").text

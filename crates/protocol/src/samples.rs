@@ -30,6 +30,9 @@ pub struct Form {
     /// The body has more than one choice.
     #[n(2)]
     pub has_siblings: bool,
+    /// Its tenant was in a file of keys. With no file, anybody is that tenant who gives its name for a key.
+    #[n(3)]
+    pub needs_key: Option<bool>,
 }
 
 /// The parsers that read an answer's text. The default reads all of it as content.

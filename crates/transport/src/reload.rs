@@ -80,6 +80,11 @@ pub fn read(path: &Path, contents: Contents) -> Result<String, String> {
     }
 }
 
+/// Whether a node that started now would refuse the file for its last line, which a running one may take.
+pub fn lacks_its_end(path: &Path, contents: Contents) -> bool {
+    read_first(path, contents, has_writer).is_err_and(|it| it == UNFINISHED)
+}
+
 fn read_first(path: &Path, contents: Contents, has_writer: HasWriter) -> Result<String, String> {
     let Reading { file, text } = Reading::of(path)?;
     if ends_a_line(&text, "") {

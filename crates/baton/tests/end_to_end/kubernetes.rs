@@ -90,7 +90,7 @@ impl Pod {
         let container = spec_of(workload)["template"]["spec"]["containers"][0].clone();
         let volume = tempfile::tempdir().unwrap();
         fs::write(volume.path().join("secret"), SECRET).unwrap();
-        fs::write(volume.path().join("api-keys"), "tenant key\n").unwrap();
+        fs::write(volume.path().join("api-keys"), "tenant sk-1f0c\n").unwrap();
         let mut changes = vec![
             // Or the stream that is to be drained would be over before the drain began.
             ("--drain-delay=5s".into(), "--drain-delay=0s".into()),
@@ -190,7 +190,7 @@ fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
     let address = (pods[0].ip, pods[0].port(&"http".into())).into();
     let (api, chat) = (Gateway { address, version: Version::HTTP_11 }, Chat::new(4, 20));
     assert_eq!(api.ask(&chat).ending, "invalid_api_key");
-    let reply = api.open(&chat.key("key"));
+    let reply = api.open(&chat.key("sk-1f0c"));
     pods.extend(table);
     for pod in &mut pods {
         signal(pod.process.id(), Signal::TERM).unwrap();

@@ -45,6 +45,20 @@ fn assert_billed_once(log: &Path) {
 }
 
 #[test]
+fn with_no_keys_a_tenants_name_gets_no_answer_that_began_under_its_key() {
+    let (stage, keys) = (Stage::sampled(Table::of(3, "")), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&keys, "ada sk-1\n").unwrap();
+    let keyed = stage.start(&format!("a --api-keys {}", keys.path().display()));
+    let open = stage.start("b");
+    stage.list(&[("a", &keyed), ("b", &open)]);
+    let (keyed, open, chat) = (keyed.ready_api(), open.ready_api(), Chat::sampled(1, 20));
+    let first = keyed.ask(&chat.clone().key("sk-1"));
+    assert_eq!(first.ending, "length");
+    assert_eq!(open.ask(&chat.clone().key("ada")).ending, "conflict");
+    assert_eq!(keyed.ask(&chat.key("sk-1")).text, first.text);
+}
+
+#[test]
 fn streams_only_pause_while_every_replica_is_killed_and_restarted() {
     for has_power in [true, false] {
         let mut stage = Stage::sampled(Table::of(5, ""));

@@ -215,6 +215,10 @@ fn a_file_of_keys_that_is_cut_short_changes_nothing_and_is_a_trouble_until_it_is
     assert_eq!(troubles(), 1.0);
     write("bank sk-2\n");
     wait_until("the trouble to end", || troubles() == 0.0);
+    write("bank sk-2");
+    assert!(!wait_to_be_told(&[&admin], "no gateway can start with it"));
+    write("bank sk-2\n");
+    wait_until("the trouble to end", || troubles() == 0.0);
 }
 
 #[test]

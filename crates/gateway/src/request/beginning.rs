@@ -124,6 +124,9 @@ fn check(
 ) -> Result<(), Error> {
     let own = chat.form();
     let form = form.unwrap_or(own);
+    if form.needs_key.is_some() && own.needs_key.is_none() {
+        return Err(Error::NEEDS_KEY);
+    }
     let error = if !has_same_prompt || form.model != own.model {
         Error::MODEL_GONE
     } else if form.parsers != own.parsers {

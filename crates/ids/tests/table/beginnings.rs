@@ -13,7 +13,12 @@ fn choice(body: Option<BodyDigest>, index: u8) -> Id {
 }
 
 fn of_a_choice(name: u64) -> Beginning {
-    let form = Form { model: NameDigest::of("m"), parsers: Parsers::default(), has_siblings: true };
+    let form = Form {
+        model: NameDigest::of("m"),
+        parsers: Parsers::default(),
+        has_siblings: true,
+        needs_key: None,
+    };
     Beginning { form: Some(form), max_tokens: Some(9), ..beginning(name) }
 }
 

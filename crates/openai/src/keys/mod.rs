@@ -1,5 +1,6 @@
 //! API keys, and the tenants that they name.
 
+mod placeholders;
 mod settings;
 
 use std::collections::HashMap;
@@ -10,6 +11,7 @@ use baton_protocol::{Class, Tenant};
 use baton_runtime::{Mutex, Secret, is_like_a_comment};
 use http::{HeaderMap, header::AUTHORIZATION};
 
+use self::placeholders::is_placeholder;
 use self::settings::{KeySettings, LINE, TenantSettings, is_setting};
 
 const NOT_A_COMMENT: &str = "a tenant or a key looks like a comment: a comment needs a line of its \
@@ -73,7 +75,7 @@ impl ApiKeys {
             Some(file) => {
                 let &(tenant, class) = file.keys.get(&hash).ok_or(refusal)?;
                 let weight = file.tenants[&tenant].settings.terms().weight;
-                Ok((tenant, Terms { class, weight, ..Terms::default() }))
+                Ok((tenant, Terms { class, weight, has_listed_key: true, ..Terms::default() }))
             }
         }
     }
@@ -109,7 +111,8 @@ impl ApiKeys {
         }
         for (line, number) in lines.zip(1..) {
             if !line.is_empty() && !line.starts_with('#') {
-                file.add(&self.secret, line).map_err(|why| format!("line {number}: {why}"))?;
+                file.add(&self.secret, line, number)
+                    .map_err(|why| format!("line {number}: {why}"))?;
             }
         }
         let follower = self.follower.lock();
@@ -129,7 +132,7 @@ impl KeyFile {
         self.tenants.iter().map(|(&tenant, it)| (tenant, it.settings.terms())).collect()
     }
 
-    fn add(&mut self, secret: &Secret, line: &str) -> Result<(), String> {
+    fn add(&mut self, secret: &Secret, line: &str, number: usize) -> Result<(), String> {
         let words = Vec::from_iter(line.split_whitespace());
         let &[name, key, ref settings @ ..] = &words[..] else { return Err(LINE.into()) };
         if is_like_a_comment(name) || is_like_a_comment(key) {
@@ -140,8 +143,18 @@ impl KeyFile {
         }
         let settings = KeySettings::parse(settings)?;
         let class = settings.class.unwrap_or_default();
-        let [tenant, key] = [name, key].map(|word| tenant_named(secret, word.as_bytes()));
-        match self.keys.insert(key, (tenant, class)) {
+        let [tenant, hash] = [name, key].map(|word| tenant_named(secret, word.as_bytes()));
+        // The file is still taken, or `alice REVOKED` would leave her old key valid.
+        let earlier = if is_placeholder(key) {
+            tracing::warn!(
+                line = number,
+                "--api-keys has a title or a placeholder for a key: it lets nobody in"
+            );
+            None
+        } else {
+            self.keys.insert(hash, (tenant, class))
+        };
+        match earlier {
             Some((other, _)) if other != tenant => {
                 Err("that key is another tenant's already".into())
             }
@@ -257,8 +270,40 @@ mod tests {
     }
 
     #[test]
+    fn a_title_or_a_placeholder_is_no_key_and_its_lines_settings_still_hold() {
+        let words = "key KEY API-Key api_key Token null None N/A REVOKED TODO changeme sk-... \
+            sk-xxxx YOUR_API_KEY_HERE $ADA_KEY ${key_1} {{ada.key}}";
+        for word in words.split_whitespace() {
+            let keys = keys_after(&["ada sk-0\n", &format!("ada {word} weight=2\nada sk-1f0c\n")]);
+            assert!(!serves(&keys, word) && !serves(&keys, "sk-0"), "{word}");
+            assert_eq!(terms(&keys, "sk-1f0c"), Some((Class::Interactive, 2, None)));
+        }
+        for key in ["sk-9a77", "key-a", "key1", "x", "sk-abcd", "$2b$Qx", "hunter2"] {
+            assert!(serves(&keys_after(&[&format!("ada {key}\n")]), key), "{key}");
+        }
+    }
+
+    #[test]
     fn a_comment_after_a_byte_order_mark_is_not_a_key() {
         let keys = keys_after(&["\u{feff}# keys\nalice key-a\n\u{feff}# more\n"]);
         assert!(serves(&keys, "key-a") && !serves(&keys, "keys") && !serves(&keys, "more"));
+    }
+}
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "they share IDs and caches")]
+    fn with_no_keys_a_tenants_name_is_not_that_tenant() {
+        let tenant = |keys: &ApiKeys, key: &str| {
+            let header = (AUTHORIZATION, format!("Bearer {key}").parse().unwrap());
+            keys.look_up(&HeaderMap::from_iter([header])).unwrap().0
+        };
+        let keys = ApiKeys::none(Secret::new("secret"));
+        let stranger = tenant(&keys, "ada");
+        keys.replace("ada sk-1\n").unwrap();
+        assert!(tenant(&keys, "sk-1") != stranger, "they share IDs and caches");
     }
 }

@@ -13,8 +13,9 @@ const LETTERS_MAX: usize = 32;
 
 pub(super) fn is_placeholder(word: &str) -> bool {
     let is_name = |it: &str| it.bytes().all(|it| it.is_ascii_uppercase() || it == b'_');
-    let is_variable =
-        word.starts_with("${") || word.starts_with("{{") || word.strip_prefix('$').is_some_and(is_name);
+    let is_variable = word.starts_with("${")
+        || word.starts_with("{{")
+        || word.strip_prefix('$').is_some_and(is_name);
     let letters = String::from_iter(word.chars().filter(|it| it.is_alphanumeric())).to_lowercase();
     is_variable || (letters.len() <= LETTERS_MAX && is_made_of_words(&letters))
 }
