@@ -10,6 +10,6 @@
 
 **The tests.** `python/tests/test_secret.py`, `an_engine_that_only_says_yes_gets_no_link`, `a_renderer_that_proves_nothing_gets_a_prompt_only_by_the_operators_setting` and `test_the_connector_alone_dials_no_address_that_a_client_made_up`.
 
-**The cost.** A renderer needs the secret, and an upgrade from 0.2.0 needs a setting, and a second restart to take it off. Each step's frame is encrypted once, in about 3 µs for 256 streams, on the link's own thread.
+**The cost.** A renderer needs the secret, and an upgrade from 0.2.0 needs a setting, and a second restart to take it off. Each step's frame is encrypted once, in about 3 µs for 256 streams, on the link's own thread. A gateway holds an encrypted copy of each body that is being rendered, of which there are 16 at most.
 
 **What failed.** The first listener cancelled its oldest handshake and left it in the list until it had ended. In a burst it cancelled that one again and again, and held 406 files where 128 were meant.

@@ -20,8 +20,7 @@ POLL_SECONDS = 0.25
 @cache
 def end_with_keeper() -> None:
     namespace, _, pid = os.environ.get(KEEPER, "").rpartition(" ")
-    # In a container of a wrapper's, that id means nothing. Another user may be kept from seeing it.
-    if not pid or os.readlink("/proc/self/ns/pid") != namespace or _is_hidden(int(pid)):
+    if not pid or not _can_see(namespace, int(pid)):
         return
     life = _life(pid)
 
@@ -38,11 +37,17 @@ def end_with_keeper() -> None:
     os.register_at_fork(after_in_child=start)
 
 
-def _is_hidden(pid: int) -> bool:
-    try:
-        os.kill(pid, 0)
-    except OSError as error:
-        return isinstance(error, PermissionError) and not Path(f"/proc/{pid}").exists()
+def _can_see(namespace: str, pid: int) -> bool:
+    """Whether `/proc` would show the keeper. It may not in a wrapper's container, or to another user."""
+    with suppress(OSError):
+        if [*map(os.readlink, ["/proc/self/ns/pid", "/proc/self"])] != [
+            namespace,
+            str(os.getpid()),
+        ]:
+            return False
+        with suppress(ProcessLookupError):
+            os.kill(pid, 0)
+        return True
     return False
 
 

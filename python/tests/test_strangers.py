@@ -36,7 +36,13 @@ def test_forged_parameters_harm_no_request(fleet: Fleet, judge: Judge) -> None:
     junk = [None, True, -1, 1e99, "", "\0\n", "f" * 100_000, [], [[]], [None], {"a": 1}]
     addresses = [own, "0.0.0.0:0", "[::]:1", "127.0.0.1:99999", "example.com:80", f"{real}\n"]
     addresses += [url.removeprefix("http://") for url in (fleet.prefill.admin(), fleet.decode.url)]
-    fields = ["baton_agents", "baton_signature", "baton_salt", "do_remote_prefill", "do_remote_decode"]
+    fields = [
+        "baton_agents",
+        "baton_signature",
+        "baton_salt",
+        "do_remote_prefill",
+        "do_remote_decode",
+    ]
     forgeries = [{field: value} for field in fields for value in junk]
     forgeries += [signed("baton_agents", [address]) for address in addresses]
     forgeries += [signed("baton_agents", [real] * 2), {"baton_salt": "00"}]
