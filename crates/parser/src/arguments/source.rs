@@ -10,6 +10,7 @@ use super::tokens::{Quotes, Token};
 use crate::pattern::{Match, Text};
 use crate::pieces::{Error, Step};
 use crate::python;
+use crate::schema::Types;
 
 /// As in Python.
 const DEPTH_MAX: usize = 200;
@@ -18,6 +19,8 @@ const DEPTH_MAX: usize = 200;
 pub(crate) struct SourceReader {
     /// It is past an argument's name.
     is_in_value: bool,
+    /// That argument's schema allows no array, so its own brace begins no set.
+    is_no_set: bool,
     is_in_comment: bool,
     /// Those of the string that is open.
     quotes: Option<Quotes>,
@@ -60,6 +63,8 @@ impl SourceReader {
         if !self.is_in_value && !self.is_in_comment {
             match text.begins_with("$~=") {
                 Match::Yes { length, name } => {
+                    let types = target.allowed(name).ok().and_then(|it| it.types);
+                    self.is_no_set = types.is_some_and(|it| !it.has(Types::ARRAY));
                     self.is_in_value = true;
                     return target
                         .call
@@ -110,9 +115,13 @@ impl SourceReader {
                 self.sign = Some(self.sign.unwrap_or(false) != (sign == '-'));
             }
             (Token::Opener { closer }, None) if self.open.len() < DEPTH_MAX => {
-                self.begin_item(None, if closer == ']' { "[" } else { "" });
-                let (sign, start) = (self.sign.take(), (closer != ']').then_some(self.json.len()));
-                self.open.push(Group { closer, sign, start, items: 0, is_dictionary: false });
+                let is_dictionary = closer == '}' && self.open.is_empty() && self.is_no_set;
+                let bracket =
+                    if is_dictionary { Some("{") } else { (closer == ']').then_some("[") };
+                self.begin_item(None, bracket.unwrap_or_default());
+                let (sign, start) =
+                    (self.sign.take(), bracket.is_none().then_some(self.json.len()));
+                self.open.push(Group { closer, sign, start, items: 0, is_dictionary });
             }
             (Token::Mark(mark), _) => self.end_item(mark)?,
             _ => return Err(Error::misshapen()),

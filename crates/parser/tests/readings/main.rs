@@ -812,9 +812,18 @@ fn the_arguments_of_each_family_come_as_they_are_written() {
 
 #[test]
 fn a_string_within_pythons_containers_comes_as_it_is_written() {
-    let (mut parser, pieces) = (Parser::new(calling("pythonic")), &mut Vec::new());
-    let result = parser.push("[w(x=[{'a': (1, 'if a", pieces);
-    assert_eq!(show(pieces, &result), r#"[w {"x": [{"a": [1, "if a"#);
+    let schema = json!({"properties": {"y": {"type": "object"}}});
+    for (text, shown) in [
+        ("[w(x=[{'a': (1, 'if a", r#"[w {"x": [{"a": [1, "if a"#),
+        ("[w(y={'if a", r#"[w {"y": {"if a"#),
+        ("[w(y={}, x={1})]", r#"[w {"y": {}, "x": [1]}]"#),
+    ] {
+        let tools = Some(tools("pythonic", schema.clone(), false));
+        let (mut parser, pieces) =
+            (Parser::new(Setup { tools, ..Setup::default() }), &mut Vec::new());
+        let result = parser.push(text, pieces);
+        assert_eq!(show(pieces, &result), shown);
+    }
 }
 
 #[test]
