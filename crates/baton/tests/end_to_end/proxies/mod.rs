@@ -297,6 +297,44 @@ fn the_largest_body_passes_and_an_address_has_limits_that_spare_its_cancels() {
     }
 }
 
+/// The limit is 20 requests a second, and a burst of 40.
+fn with_a_low_rate(config: &str) -> String {
+    config
+        .replace("zone=requests:10m rate=200r/s", "zone=requests:10m rate=20r/s")
+        .replace("400", "40")
+}
+
+fn is_let_through(proxy: &Proxy, path: &str, headers: &str) -> bool {
+    status_of(&mut stranger(proxy, head(path, headers, 0).as_bytes())) != Some(429)
+}
+
+#[test]
+fn an_address_that_stays_over_its_rate_is_not_shut_out() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &with_a_low_rate(&config));
+        wait_until("a refusal", || !(0..50).all(|_| is_let_through(&proxy, "/v1/completions", "")));
+        let (began, mut let_through) = (Instant::now(), 0);
+        while began.elapsed() < Duration::from_secs(4) {
+            let_through += u32::from(is_let_through(&proxy, "/v1/completions", ""));
+            thread::sleep(Duration::from_millis(2));
+        }
+        assert!(let_through >= 20, "only {let_through} were let through");
+    }
+}
+
+#[test]
+fn an_address_may_resume_and_cancel_all_the_streams_that_it_may_have() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &with_a_low_rate(&config));
+        for (path, headers) in [("/v1/completions", "Last-Event-ID: x\r\n"), ("/v1/requests/", "")]
+        {
+            assert!((0..1000).all(|_| is_let_through(&proxy, path, headers)), "{path}");
+        }
+    }
+}
+
 /// Connects from another address than the tests' clients have, and sends as much as is taken.
 fn stranger(proxy: &Proxy, bytes: &[u8]) -> TcpStream {
     // Or another test's HAProxy inherits it, and has that many fewer sockets for itself.
