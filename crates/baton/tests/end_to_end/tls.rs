@@ -8,7 +8,9 @@ use std::{fs, thread};
 use baton_lab::fleet::Fleet;
 use tempfile::TempDir;
 
-use crate::support::{Chat, Lone, baton, complaint, installed, output, script, start, wait_until};
+use crate::support::{
+    Chat, Lone, baton, complaint, installed, output, script, skip_for_want_of, start, wait_until,
+};
 
 /// `server.pem`, `server.key`, and the authority that signed them in `client.pem`.
 fn certificates() -> TempDir {
@@ -47,6 +49,22 @@ fn a_cancel_counts_though_its_sender_closes_as_the_handshake_ends() {
     sender.env("URL", fleet.node("gateway-0").unwrap().url.unwrap());
     sender.env("AUTHORITY", directory.path().join("client.pem"));
     output(sender.env("CHAT", Chat::new(1, 1000).body.to_string()));
+}
+
+/// Node drops what it has buffered for a stream when the server closes first.
+#[test]
+fn a_drain_leaves_a_node_client_that_is_behind_all_of_its_answer() {
+    if Command::new("node").arg("--version").output().is_err() {
+        return skip_for_want_of("node");
+    }
+    let (directory, chat) = (certificates(), Chat::new(1, 20));
+    let fleet = start_with(&directory);
+    let (gateway, mut client) = (fleet.node("gateway-0").unwrap(), Command::new("node"));
+    client.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/late_reader.mjs"));
+    client.env("URL", gateway.url.unwrap()).env("GATEWAY_PID", gateway.pid.to_string());
+    client.env("AUTHORITY", directory.path().join("client.pem"));
+    let read = output(client.env("CHAT", chat.body.to_string()));
+    assert!(read.ends_with("data: [DONE]\n\n"), "it read {read:?}");
 }
 
 #[test]

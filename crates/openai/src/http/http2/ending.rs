@@ -51,7 +51,8 @@ pub(super) enum Stage {
     Open,
     /// It will end once it has no streams. The client has not been told.
     Deferred,
-    /// The client has been told. Requests that are on their way are still taken.
+    /// The client has been told. Requests that are on their way are still taken. The close is left to the
+    /// client, since Node drops what it has buffered for a stream when the server closes first.
     Announced,
     /// It takes no more requests.
     Final,
@@ -85,6 +86,11 @@ impl Ending {
         self.stage
     }
 
+    fn enter(&mut self, stage: Stage) {
+        self.stage = stage;
+        self.output.let_client_close_first(stage == Stage::Announced);
+    }
+
     /// Whether a GOAWAY may cost this client requests.
     pub(super) fn is_costly(&self) -> bool {
         self.opening.lock().windows(PYTHON_SETTINGS.len()).any(|it| it == PYTHON_SETTINGS)
@@ -93,22 +99,22 @@ impl Ending {
     /// Has the connection end once its streams have.
     pub(super) fn wind_up(&mut self, h2: &mut server::Connection<impl Io, Data>) {
         if self.is_costly() {
-            self.stage = Stage::Deferred;
+            self.enter(Stage::Deferred);
         } else {
-            self.stage = Stage::Announced;
+            self.enter(Stage::Announced);
             h2.graceful_shutdown();
         }
     }
 
     /// Tells any client at once. The caller has h2 ignore the requests that are on their way.
     pub(super) fn turn_away(&mut self, h2: &mut server::Connection<impl Io, Data>) {
-        self.stage = Stage::Final;
+        self.enter(Stage::Final);
         h2.graceful_shutdown();
     }
 
     /// Ends a connection that has no streams. Its GOAWAY says that any later request was not read.
     pub(super) fn close(&mut self, h2: &mut server::Connection<impl Io, Data>) {
-        self.stage = Stage::Final;
+        self.enter(Stage::Final);
         h2.abrupt_shutdown(Reason::NO_ERROR);
     }
 

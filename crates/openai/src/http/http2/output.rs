@@ -28,6 +28,7 @@ struct Shared {
     bytes: AtomicUsize,
     wants_padding: AtomicBool,
     is_flushed: AtomicBool,
+    client_closes_first: AtomicBool,
 }
 
 pub(super) struct Padded<W> {
@@ -53,6 +54,11 @@ impl Output {
 
     pub(super) fn restart_count(&self) {
         self.0.bytes.store(0, Relaxed);
+    }
+
+    /// While this is set, h2's shutdown only flushes.
+    pub(super) fn let_client_close_first(&self, closes_first: bool) {
+        self.0.client_closes_first.store(closes_first, Relaxed);
     }
 
     /// Keeps httpx from getting the next frame in one read with the earlier ones, however late it reads.
@@ -88,6 +94,9 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for Padded<W> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.output.0.client_closes_first.load(Relaxed) {
+            return self.poll_flush(context);
+        }
         Pin::new(&mut self.writer).poll_shutdown(context)
     }
 }
