@@ -513,7 +513,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [One decode kept every conversation](one-decode-kept-every-conversation.md)
 - [A lost stream's resume got `busy`](a-lost-streams-resume-got-busy.md)
 - [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
-- [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md), which is open
 - [Gateway: a resume got `busy` or `unavailable`](gateway-resume-got-busy-or-unavailable.md)
 - [ID table: a burst of resumes made a gateway lose a healthy table](id-table-burst-of-resumes-lost-a-healthy-table.md)
 - [Gateway: its own pause gave uploads a 400](gateway-pause-gave-uploads-a-400.md)
@@ -553,3 +552,6 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [`baton keep`: a detached vLLM outlived a worker and a keeper that were killed together](a-detached-vllm-outlived-worker-and-keeper.md)
 - [Renderer: one tenant's large images filled its memory, and got other tenants `busy`](one-tenants-images-filled-a-renderer.md)
 - [API keys: a title row was a valid key, and with no keys a tenant's name got its answers](a-title-row-was-an-api-key.md)
+- [HAProxy shut an address out after one burst](proxies-shut-an-address-out.md)
+- [HTTP/2: a drain cut off a Node client that was behind](http2-drain-cuts-off-a-node-client.md)
+- [Gateways disagree on roles after a burst](gateways-disagree-on-roles-after-a-burst.md), which is open

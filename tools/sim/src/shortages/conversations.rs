@@ -1,5 +1,7 @@
 //! A conversation's next turn finds its pages, through whichever gateway it comes.
 
+use std::ops::Range;
+
 use baton_lab::record::Fate;
 use baton_lab::traffic::{Part, Tenant};
 
@@ -84,17 +86,23 @@ fn a_turn_finds_its_pages_among_more_prefill_nodes_than_a_gateway_may_link_to() 
     assert_eq!(Records::taken_from(world).hits(talk), [0, 2000]);
 }
 
-/// A burst of prompts releases three decodes before the first turns. Two are back by the second turns, so
+/// A burst of prompts releases decodes before the first turns. Two are back by the second turns, so
 /// a hash would send some of those to them.
-#[test]
-fn a_short_turn_finds_its_decode_in_a_large_fleet_whose_roles_have_changed() {
+fn assert_short_turns_find_their_decodes(burst_every_ms: usize, seeds: Range<u64>) {
     let talk = Talk { conversations: 100, tokens: 1600, apart_ms: 20 };
     let scenario = elastic(2, 4, 16, 30_000)
-        .sending(HOG, ask(8000, 1), every(10, 500..1000))
+        .sending(HOG, ask(8000, 1), every(burst_every_ms, 500..1000))
         .turn(MODEST, talk, 0, 2000)
         .turn(MODEST, talk, 1, 74_000);
-    let reused_by_decode = scenario.world_at(78_000).hits().pages_reused;
-    assert_eq!(reused_by_decode, talk.conversations * 100);
+    for seed in seeds {
+        let reused = Scenario { seed, ..scenario.clone() }.world_at(78_000).hits().pages_reused;
+        assert_eq!(reused, talk.conversations * 100, "turns missed their decodes with seed {seed}");
+    }
+}
+
+#[test]
+fn a_short_turn_finds_its_decode_in_a_large_fleet_whose_roles_have_changed() {
+    assert_short_turns_find_their_decodes(5, 0..4);
 }
 
 #[test]
@@ -164,6 +172,13 @@ fn a_large_grid_keeps_conversations_in_its_decodes_too() {
 
 mod known_issues {
     use super::*;
+
+    /// With a burst that barely makes prompts queue, one gateway may change roles and the other not.
+    #[test]
+    #[should_panic(expected = "turns missed their decodes")]
+    fn a_short_turn_finds_its_decode_after_any_burst() {
+        assert_short_turns_find_their_decodes(10, 0..64);
+    }
 
     /// A restarted worker has an empty cache, and the fleet is sized for turns that find theirs.
     #[test]
