@@ -259,7 +259,7 @@ def _mend_grammar_of_calls(
 def _drop_free_text(tag: dict[str, Any], request: dict[str, Any]) -> None:
     """Where calls take the place of a client's format, vLLM would allow any text after the first."""
 
-    def alone(calls: dict[str, Any]) -> dict[str, Any]:
+    def alone(calls: Any) -> dict[str, Any]:
         padding = {"type": "regex", "pattern": r"[ \n]{0,2}"}
         one = {"type": "sequence", "elements": [{"type": "or", "elements": calls["tags"]}, padding]}
         return one if calls.get("stop_after_first") else {"type": "plus", "content": one}

@@ -87,7 +87,7 @@ class Values:
 
     def _can_end(self, branch: Branch, kind: str, outer: frozenset[Any] = frozenset()) -> bool:
         """Whether an array or an object can be written that needs no other of its kind within it."""
-        key = kind, *map(id, branch)
+        key: tuple[str | int, ...] = kind, *map(id, branch)
         if key in self._finite or key in outer:
             return key in self._finite
 
