@@ -18,6 +18,8 @@ Of 100,000 random calls, 53,000 were valid to vLLM's own reader. All but those w
 
 **What would not do.** Streaming a dictionary or a tuple from its bracket, as before. `{'a'` may begin a set, and `(1` a number. Holding every value but a string was simpler, but a file in a list came all at once.
 
-**The cost.** In a Python call, a dictionary, a set or a tuple waits for the end of its first item, unless the schema rules a set out. `\N{BULLET}` needs Unicode's names, which are 500 KB from `unicode_names2`. A stray word in a header is now markup, and the round trip's test that no word vanishes allows for that.
+**The cost.** In a Python call, a dictionary, a set or a tuple waits for the end of its first item, unless the schema rules a set out. `\N{BULLET}` needs Unicode's names, which are 500 KB from `unicode_names2`.
+
+At first any two stray words in a header counted as markup, and the test that no word vanishes was given an exception. An independent check refused that, since `<|channel|>final Do not<|message|>delete it` arrived as `delete it`. Now such words are content, and that test is as it was.
 
 **The tests.** `a_stray_header_of_harmony_is_read_by_its_channel_and_its_recipient`, `a_literal_is_read_as_python_reads_it`, `gemmas_value_with_no_quotes_is_read_unless_its_end_or_its_type_is_in_doubt` and `a_value_has_the_type_that_its_schema_gives_it`.

@@ -21,6 +21,10 @@ use crate::tools::Tools;
 const HEADER_BYTES_MAX: usize = 1024;
 
 const ROLE: &str = "assistant";
+const CHANNELS: [&str; 3] = ["analysis", "commentary", "final"];
+
+/// The formats of a message, and the recipients that are no tool of the client's.
+const MARKUP: [&str; 4] = ["json", "code", "to=assistant", "to=python"];
 
 /// A header with more words beside its role and its channel is no header, as in the `openai-harmony` library.
 const OTHER_WORDS_MAX: usize = 2;
@@ -76,10 +80,19 @@ impl<'a> Header<'a> {
         (header.others.len() <= OTHER_WORDS_MAX).then_some(header)
     }
 
-    /// Whether nothing is lost with its other words, which may be text or a misspelled recipient.
-    fn is_plain(&self) -> bool {
-        let is_markup = |it: &&str| it.starts_with("to=") || !it.contains(['=', '.']);
-        self.others.iter().all(|it| self.channel.is_some() && is_markup(it))
+    /// Its words that are no markup, nor the name of the tool that it calls. They must not be lost with it.
+    fn stray_words(&self, called: Option<&str>) -> impl Iterator<Item = &'a str> {
+        let is_channel = |word: &&str| {
+            let word = word.trim_end_matches(|it: char| it.is_ascii_punctuation()).to_lowercase();
+            CHANNELS.iter().any(|it| it.starts_with(&word))
+        };
+        let is_markup = move |word: &&str| {
+            let name = word.strip_prefix("to=").unwrap_or(word);
+            MARKUP.iter().any(|it| it.eq_ignore_ascii_case(word))
+                || called == Some(name.strip_prefix("functions.").unwrap_or(name))
+        };
+        let others = self.others.clone().into_iter().filter(move |it| !is_markup(it));
+        self.channel.filter(|it| !is_channel(it)).into_iter().chain(others)
     }
 
     /// The name of the tool that it is for.
@@ -147,16 +160,20 @@ impl Harmony {
         let (Some(header), tools) = (Header::of(&self.written), self.tools.as_ref()) else {
             return self.release_content(end, pieces);
         };
-        let is_reasoning =
-            header.channel.is_some_and(|it| it.to_lowercase().starts_with("analysis"));
+        let is_reasoning = header.channel.is_some_and(|it| it.starts_with(['a', 'A']));
         match header.recipient(|name| tools.is_some_and(|it| !it.named(name).is_empty())) {
             Some(name) if tools.is_some_and(|it| it.allow(name, self.calls)) => {
+                for word in header.stray_words(Some(name)) {
+                    let start = self.written.find(word).unwrap_or_default();
+                    self.offsets.push(end - self.written.len() + start, word.len());
+                    pieces.push(Piece::Content(word.into()));
+                }
                 self.calls += 1;
                 pieces.push(Piece::CallStart { id: None, name: name.into() });
                 let start = self.written.len();
                 self.message = Message::Call { name: name.into(), start, sent: start };
             }
-            None if header.is_plain() => {
+            None if header.stray_words(None).next().is_none() => {
                 self.message = if is_reasoning { Message::Reasoning } else { Message::Content };
                 self.written.clear();
             }
@@ -217,7 +234,5 @@ fn may_be_header(text: &str) -> bool {
 fn is_start_of_header(text: &str) -> bool {
     let text = text.trim_start();
     let text = text.strip_prefix("<|start|>").map_or(text, |it| it.trim_start_matches(ROLE));
-    ["analysis", "commentary", "final"]
-        .iter()
-        .any(|it| format!("<|channel|>{it}").starts_with(text))
+    CHANNELS.iter().any(|it| format!("<|channel|>{it}").starts_with(text))
 }

@@ -321,21 +321,8 @@ fn no_word_vanishes_from_an_answer_that_is_damaged_anywhere() {
             if case.has_mistake && end == End::Stop {
                 assert_is_as_written(&text, &pieces);
             }
-            let is_markup = case.name == "openai" && is_in_a_header(&text[..length], "walnut");
-            let has_word = format!("{pieces:?}").contains("walnut");
-            assert!(has_word || is_markup, "{case}\n{text:?}\n{pieces:?}");
+            assert!(format!("{pieces:?}").contains("walnut"), "{case}\n{text:?}\n{pieces:?}");
             assemble(&pieces);
         }
     }
-}
-
-/// Whether it is in a whole header of Harmony's that has only its channel and two more words.
-fn is_in_a_header(text: &str, word: &str) -> bool {
-    let (before, after) = text.split_once(word).unwrap();
-    let start = before.rsplit("<|start|>assistant").next().unwrap();
-    after.split_once("<|message|>").is_some_and(|(end, _)| {
-        let header = format!("{start}{word}{end}").replace("<|constrain|>", " ");
-        let header = header.replace("<|channel|>", " ");
-        !header.contains("<|") && header.split_whitespace().count() <= 3
-    })
 }

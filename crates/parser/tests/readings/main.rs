@@ -887,6 +887,8 @@ fn a_stray_header_of_harmony_is_read_by_its_channel_and_its_recipient() {
         ("«channel»analysis to=assistant", reasoning),
         ("«channel»Analysis", reasoning),
         ("«channel»analysis too=functions.w", "<|channel|>analysis too=functions.w<|message|>{}"),
+        ("«channel»final Do not", "<|channel|>final Do not<|message|>{}"),
+        ("«channel»commentary to=functions.w please", "please[w {}]"),
         ("«channel»final So it is", "<|channel|>final So it is<|message|>{}"),
     ] {
         assert_eq!(
