@@ -80,6 +80,14 @@ impl LogFile {
         result
     }
 
+    /// Lets go of a file that has been removed, since its disk gets no room back while it is open.
+    pub fn close_if_removed(&mut self) {
+        if self.file.metadata().is_ok_and(|it| it.is_file() && it.nlink() == 0) {
+            // The next line meets the same error, and reports it.
+            _ = self.follow_rotation();
+        }
+    }
+
     /// Opens the path again, if it no longer names the open file.
     fn follow_rotation(&mut self) -> io::Result<()> {
         if fs::metadata(&self.path).map(identity).ok() != Some(identity(self.file.metadata()?)) {

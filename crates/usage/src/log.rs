@@ -72,6 +72,7 @@ impl UsageLog {
         repeat("usage-clock", Arc::downgrade(&shared), |it| while it.read_due(Instant::now()) {})?;
         repeat("usage-disk", Arc::downgrade(&shared), move |it| {
             while it.store_batch(&mut file, &gateway, &process) {}
+            file.close_if_removed();
         })?;
         Ok(Self(shared))
     }
@@ -219,4 +220,29 @@ fn repeat(
         }
     };
     thread::Builder::new().name(name.into()).spawn(rounds).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_log_with_no_line_to_write_closes_a_file_that_has_been_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("usage");
+        let _log = UsageLog::open(&path, "gateway", "process", 100).unwrap();
+        fs::remove_file(&path).unwrap();
+        let removed = format!("{} (deleted)", path.display());
+        let is_open = || {
+            let mut files = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            files.any(|it| fs::read_link(it.path()).is_ok_and(|it| it == Path::new(&removed)))
+        };
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while is_open() {
+            assert!(Instant::now() < deadline, "the removed file is still open");
+            thread::sleep(ROUND_INTERVAL);
+        }
+    }
 }
