@@ -442,3 +442,18 @@ mod tests {
         assert_eq!(applied.recv_timeout(Duration::from_secs(60)).unwrap(), NEW);
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a start refuses it")]
+    fn a_gateway_can_start_with_any_file_of_keys_that_it_has_taken() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let mut follower = Follower::new((path.to_path_buf(), "ada sk-1\nbob sk-2\n".into()));
+        fs::write(&path, "ada sk-1").unwrap();
+        assert_eq!(follower.poll(true), Ok(true));
+        assert!(!lacks_its_end(&path, Contents::Keys), "a start refuses it");
+    }
+}
