@@ -14,7 +14,7 @@ from unittest import mock
 
 import pytest
 import torch
-from fleet import BLOCK_TOKENS, MODEL, SECRET
+from fleet import BLOCK_TOKENS, MODEL, SECRET, signed
 from safetensors.torch import save_file
 from toy_engine import HAS_MANAGERS, FullSpec, attention_group
 from vllm import SamplingParams
@@ -303,7 +303,7 @@ def test_the_connector_alone_shares_no_compiled_grammar() -> None:
 @pytest.mark.parametrize("parts", [{}, {"lora_request": LoRARequest("tuned", 1, "folder")}])
 def test_the_engine_sees_only_the_parameters_that_say_whom_to_ask(parts: dict[str, Any]) -> None:
     """From 0.35 on, a worker would shift the prompt's positions by `mrope_position_delta`."""
-    asked = {"do_remote_prefill": True, "baton_agents": [], "baton_salt": "00"}
+    asked = {"do_remote_prefill": True, "baton_salt": "00"} | signed("baton_agents", [])
     others = {"mrope_position_delta": 7, "of_a_later_vllm": 1, "baton_pauses": ["a"]}
     sampling = SamplingParams(extra_args={"kv_transfer_params": asked | others})
     connector(changed()).on_new_request(request := Request("id", [1], sampling, None, **parts))
