@@ -94,6 +94,9 @@ def attached(config: VllmConfig) -> BatonConnector:
     core.scheduler.kv_cache_manager = it._kv_cache_manager
     core.scheduler.vllm_config, core.scheduler.encoder_cache_manager = config, mock.Mock()
     core.scheduler.need_mamba_block_aligned_split = False
+    # A hook reads its signature from the class, of which each mock has its own.
+    for name in {"_clip_prefill_chunk_end", "_reserve_prefill_lookahead"} & {*dir(Scheduler)}:
+        setattr(type(core.scheduler), name, getattr(Scheduler, name))
     core.model_executor, core.output_queue = mock.Mock(), mock.Mock()
     core.structured_output_manager = StructuredOutputManager(config)
     EngineCoreProc.collective_rpc(core, hooks.ATTACH)
