@@ -140,3 +140,20 @@ fn a_gateway_does_not_start_with_half_of_tls_or_with_the_wrong_key() {
         assert!(said.contains(advice), "{said}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Its second block has lost a line.
+    #[test]
+    #[should_panic(expected = "the damaged chain was taken")]
+    fn a_chain_with_a_damaged_certificate_is_rejected() {
+        let directory = certificates();
+        let read = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+        let (leaf, authority) = (read("server.pem"), read("client.pem"));
+        let lost = authority.split_inclusive('\n').nth(2).unwrap();
+        let chain = leaf + &authority.replace(lost, "");
+        let is_rejected = baton_openai::Tls::from_pem(&chain, &read("server.key")).is_err();
+        assert!(is_rejected, "the damaged chain was taken");
+    }
+}
