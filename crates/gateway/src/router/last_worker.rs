@@ -1,17 +1,17 @@
 //! A model's last worker does both stages of a request, if it is elastic. So does the last with the weights
-//! that began an answer and a pool that can hold it, for that answer alone: no other could go on with it.
+//! that began an answer, for that answer alone: no other could go on with it.
 //!
 //! The sequence's last page still crosses under a ticket, from its sender to its own NIC, so its pool must
 //! hold that one twice. The stream shares the others with its prompt.
 
 use std::time::Duration;
 
-use baton_protocol::{Priority, Role};
+use baton_protocol::{AdapterDigest, EngineDigest, Priority, Role};
 use rustc_hash::FxHashSet;
 
 use super::choice::Choice;
 use super::worker::{Worker, WorkerLink};
-use super::{Demand, NoRoute, Route, Router};
+use super::{NoRoute, Route, Router};
 use crate::LinkId;
 use crate::links::{Link, Links};
 
@@ -28,28 +28,35 @@ impl Router {
         }
     }
 
-    /// At that time, for that demand or else for any new request. An adapter has a last worker of its own.
+    /// At that time, for an answer that `engine` began, or else for a new one. An adapter has a last worker of its own.
     pub(super) fn last_worker(
         &self,
         at: Duration,
-        demand: Option<&Demand>,
+        engine: Option<EngineDigest>,
+        adapter: Option<AdapterDigest>,
     ) -> Option<&Link<Worker>> {
-        let (engine, adapter) = demand.map_or((None, None), |it| (it.engine, it.adapter));
-        let tokens = demand.filter(|_| engine.is_some()).map_or(0, |it| it.tokens_max as u64);
-        let is_lost = |it: &Link<Worker>| {
-            it.is_draining || it.is_silent || it.node.is_lost_from.is_some_and(|from| from <= at)
-        };
-        let mut left = self
-            .links
-            .iter()
-            .filter(|it| !is_lost(it) && (engine.is_none() || it.node.engine == engine))
-            .filter(|it| it.node.pool_tokens.is_none_or(|it| it >= tokens))
-            .filter(|it| it.node.info.as_ref().is_none_or(|it| it.has_adapter(adapter)));
+        let mut left = workers_left(&self.links, at, engine, adapter);
         let last = left.next().filter(|it| it.is_answering() && left.next().is_none())?;
         let is_wanted =
             engine.is_some() || (self.links_to_all && !is_outnumbered(last, &self.links));
         (last.is_elastic() && is_wanted).then_some(last)
     }
+}
+
+/// Those with these weights and that adapter that are neither draining nor lost at that time.
+fn workers_left(
+    links: &Links<Worker>,
+    at: Duration,
+    engine: Option<EngineDigest>,
+    adapter: Option<AdapterDigest>,
+) -> impl Iterator<Item = &Link<Worker>> {
+    let is_lost = move |it: &Link<Worker>| {
+        it.is_draining || it.is_silent || it.node.is_lost_from.is_some_and(|from| from <= at)
+    };
+    links
+        .iter()
+        .filter(move |it| !is_lost(it) && (engine.is_none() || it.node.engine == engine))
+        .filter(move |it| it.node.info.as_ref().is_none_or(|it| it.has_adapter(adapter)))
 }
 
 /// Whether two workers with other weights are listed, though they may be away. New requests are then
@@ -80,8 +87,9 @@ impl Choice<'_> {
             return Err(NoRoute::NoWorkers);
         }
         let choice = Self { includes_draining: true, goes_anywhere: true, ..self };
+        let mut left = workers_left(self.links, self.now, self.demand.engine, self.demand.adapter);
         match choice.route_anywhere() {
-            Err(NoRoute::NoWorkers | NoRoute::TooLarge) => {
+            Err(NoRoute::NoWorkers | NoRoute::TooLarge) if left.next().is_none() => {
                 let last = choice.able_to(Role::Decode).filter(|(it, _)| it.is_elastic());
                 let (last, _) =
                     last.max_by_key(|(_, info)| info.pool_tokens).ok_or(NoRoute::NoWorkers)?;

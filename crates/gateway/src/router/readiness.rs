@@ -56,7 +56,7 @@ impl Router {
 
     /// The worker that does both stages of new requests, or is about to.
     pub(super) fn working_alone(&self) -> Option<&Link<Worker>> {
-        self.last_worker(Duration::MAX, None).filter(|it| it.takes_work())
+        self.last_worker(Duration::MAX, None, None).filter(|it| it.takes_work())
     }
 
     /// For an operator.
