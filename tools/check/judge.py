@@ -369,15 +369,17 @@ class Judge:
         if c.is_stream and not self.is_away(c.gateway, c.sent, limit) and not self.excuses.may_run_on(c, limit):
             self.in_time("P5", c.sent, limit, c.head or c.over, lambda: f"{self.name(c)} had no token or error for {(c.head or c.over) - c.sent:.3f} s")
             first = c.events[0][0] if c.events else c.over
-            # A resume has its status at once, and then waits as its stream would have.
+            # A resume has its status at once, and `pauses` judges its wait beside a fault.
             may_wait = c.after and (self.near(c.sent, first) or self.company.is_paused_for_limit(c, first))
             if c.status == 200 and not c.answer.stops and not may_wait:
                 self.in_time("P5", c.sent, limit, first, lambda: f"{self.name(c)} had a status, but no token for {first - c.sent:.3f} s")
 
     def pauses(self, c):
-        if not c.is_stream or not c.texts or c.paused or c.answer.stops:
+        """A resume waits as its stream would have, so its wait for a token is a pause too."""
+        times = [c.head] * bool(c.after and c.status == 200) + [event[0] for event in c.texts]
+        if not c.is_stream or not times or c.paused or c.answer.stops:
             return
-        times = [event[0] for event in c.texts] + [c.over]
+        times.append(c.over)
         gaps = [(a, b) for a, b in itertools.pairwise(times) if b - a > 0.5 and not self.company.is_paused_for_limit(c, b)]
         is_full = getattr(self.fleet, "full", False)
         self.checked["F4"] += not gaps and not self.near(c.sent, c.over)

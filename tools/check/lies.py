@@ -1,7 +1,7 @@
 """Proof that the judge can fail: each lie is put into a true history, and must break its promise once more than the truth does."""
 import copy
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from model import Answer
@@ -32,6 +32,14 @@ def lies(judge):
             for event in record["events"][first:]:
                 event[0] += seconds
             record.update(end=record["end"] + seconds, head=record["head"] + seconds * (first == 0))
+        return change
+
+    def hold_until(at: float) -> Callable[[dict[str, Any]], None]:
+        """Its status still comes at once."""
+        def change(record: dict[str, Any]) -> None:
+            head = record["head"]
+            delay(at - texts(record)[0][0])(record)
+            record.update(head=head)
         return change
 
     def set_text(index, text):
@@ -65,6 +73,11 @@ def lies(judge):
     is_served = lambda c: not (judge.is_away(c.gateway, c.sent, c.end) or judge.is_leaving(c.gateway, c.sent, c.end) or judge.is_stalled(c.sent, c.over))
     troubled = (c for c in judge.conns if c.after and c.is_done and c.is_stream and judge.near(c.sent, c.head) and is_served(c))
     yield "a resume that is refused beside a fault", "R6", next((("conn", c.conn) for c in troubled), None), fail("busy", 429)
+    calm = max(it.end for it in judge.faults + judge.conns) + 15
+    is_struck = lambda c: any(f.kind not in ("disk", "drain") for f in judge.near(c.head, c.head)) and not getattr(judge.fleet, "full", False)
+    struck = (c for c in judge.conns if c.after and c.texts and c.is_stream and not (c.paused or c.answer.stops) and is_struck(c)
+              and not judge.company.is_paused_for_limit(c, calm) and not judge.is_stalled(calm - 1, calm + 1))
+    yield "a resume whose first token comes long after a fault", "F4", next((("conn", c.conn) for c in struck), None), hold_until(calm)
     yield "a late deadline", "P2", conn(lambda c: c.code == "timeout"), delay(0.25)
     yield "a stream that outlives its cancel", "C2", conn(lambda c: c.code == "cancelled" and c.texts and judge.cancels_by_id[c.key][0].status == 200), delay(0.25, -1)
     yield "a cancel that is forgotten", "C3", conn(lambda c: c.status == 499 and not c.after and not c.answer.stops
