@@ -31,10 +31,11 @@ A client's `Last-Event-ID` is its word that its answer has begun. That word keep
 - A resume's later failure is an error event after a 200, where it was a status.
 - A resume that waits for a parser or a renderer gets no pings meanwhile, since the table cannot confirm it before its body is known.
 
-**What can still turn a resume away:** memory, a table out of reach, a gateway that is stopping, a usage log whose buffer is full, a model whose renderer this gateway has never met, 512 connections for one answer, and 64 other bodies contending for IDs at once.
+**What can still turn a resume away:** memory, and a table out of reach. So can [five open bugs](../docs/known-issues.md#a-gateway-turns-a-resume-away): a gateway that is stopping, a usage log whose buffer is full, a model whose renderer this gateway has never met, 512 connections for one answer, and 64 other bodies contending for IDs at once.
 
 **The judges.** The simulator lets no resume get `busy` or `too_large`, and `unavailable` in place of its 200 only for want of the table or in a drain. It demands that 200 within a second, and judges the wait after it as any stream's pause.
-Its seeds from 5,000,000,000,000 lose a zone while uploads congest the table and resumes wait for a parser. The outside check owes every resume its 200, whatever has befallen the workers.
+Its seeds from 5,000,000,000,000 lose a zone while uploads congest the table and resumes wait for a parser. The outside check owes every resume its 200, whatever has befallen the workers. At first it put no limit on that resume's token beside a fault. It now judges that wait as a pause too.
 
 **The sweep.** Of about 5,700 fresh seeds, 900 of them the new ones, three failed. One was [a resume beside a duplicate](bugs/gateway-resume-got-busy-or-unavailable.md), which is mended.
-In 10410000321 and 4000410000314 a new request was refused, or unlogged, beside a partition of the table. Those two are untraced, and refuse no resume.
+In 10410000321 and 4000410000314 a new request was refused, or unlogged, beside a partition of the table. Both are [a gateway that started beside a leader alone](bugs/gateway-that-starts-beside-the-leader-alone-has-no-lease.md).
+400 later seeds, of ten kinds, all passed.

@@ -1,6 +1,6 @@
 # Rolling a replica back after the table's rules have risen
 
-Once every replica knows rules 4, each entry names them. The plan was that a replica of an earlier release "says hello before it rejoins, so it meets no entry that it cannot apply". That was true only while replicas had no disks. One that is rolled back to 0.2.0 first replays its own log, and aborts at the first entry that names rules 4. Its files are left whole.
+Once every replica knows rules 4, each entry names them. A replica of an earlier release says hello before it rejoins, so we thought that it would meet no entry that it cannot apply. That was true only while replicas had no disks. One that is rolled back to 0.2.0 first replays its own log, and aborts at the first entry that names rules 4. Its files are left whole.
 
 | Option | |
 |---|---|

@@ -516,7 +516,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Gateway: a resume got `busy` or `unavailable`](gateway-resume-got-busy-or-unavailable.md)
 - [ID table: a burst of resumes made a gateway lose a healthy table](id-table-burst-of-resumes-lost-a-healthy-table.md)
 - [Gateway: its own pause gave uploads a 400](gateway-pause-gave-uploads-a-400.md)
-- [Router: a stream that only one pool could hold failed when that worker restarted](router-stream-that-fits-one-pool-failed.md)
+- [Router: a stream that only one pool could hold failed when that worker restarted](router-stream-that-fits-one-pool-failed.md), which is open
+- [Gateway: one that starts beside a shard's leader alone gets no lease](gateway-that-starts-beside-the-leader-alone-has-no-lease.md), which is open
 - [Flipped bits refuse about as many requests as their test allows](flipped-bits-refuse-too-many.md)
 - [A request that was paused for memory delivered uncommitted tokens](paused-request-delivers-uncommitted-tokens.md)
 - [vLLM worker: every failure in an engine was called a broken transfer](engine-failures-were-called-broken-transfers.md)

@@ -1,6 +1,6 @@
 # `baton keep`: a detached vLLM outlived a worker and a keeper that were killed together
 
-**Found by** a tester of [the earlier fix](a-vllm-that-left-its-process-group.md), which left it open.
+**Found by** an independent check of [the earlier fix](a-vllm-that-left-its-process-group.md), which left it open.
 
 **How it showed.** Behind `setsid`, vLLM kept its port and its model's memory after SIGKILL to both.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `table/setbacks.rs`. Under rules 4, either sign makes the table take a new table's waits. For 61 s it refuses the IDs of answers from before, too, since their cancels may be lost. It keeps those answers, and reports a trouble until `baton ids confirm`. A lease that is merely forgotten does not count: its batch is over half an hour old.
 
-**What was not done.** Waits after any start with an old last write would punish every long power cut, and the contract rules age out. Ending every lease would let one late witness end gateways that had started since.
+**What was not done.** Waits after any start with an old last write would punish every long power cut, though its disks are whole. Ending every lease would let one late witness end gateways that had started since.
 
 **What is left.** With no running gateway there is no witness, which is a known issue. No fix is possible within the table: all its disks are then byte for byte what a power cut at that moment would have left. A gateway that starts before a witness has spoken is served until it has. While a replica of 0.2.0 runs, the table only ends the lease, as before.
 

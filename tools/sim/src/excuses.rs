@@ -105,7 +105,7 @@ impl<'a> Excuses<'a> {
 
     /// Whether a resume may get `unavailable` in place of its 200. No fault of a worker is a reason.
     /// - promises.md: "While a gateway cannot reach"
-    /// - api.md: "or a gateway that is stopping"
+    /// - known-issues.md: "A resume gets `unavailable` from a gateway that is draining"
     pub(crate) fn may_refuse_a_resume(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
         let drains = |it: &Fault| it.drains(gateway) && it.is_felt(&(ended..ended), CANCEL_LIMIT);

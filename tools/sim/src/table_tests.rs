@@ -594,6 +594,31 @@ fn a_long_prompt_that_is_admitted_just_as_the_table_is_lost_is_refused_within_15
 mod known_issues {
     use super::*;
 
+    /// It asks a gateway that has restarted, and is cut off from all of the first shard but its leader.
+    fn beside_the_leader_alone(shards: usize) -> Scenario {
+        let mut scenario = Scenario::roomy(3, 2).asking(10_000..10_010, None).at(FIRST, ..);
+        scenario.setup.table.shards = shards;
+        let (one, other) = ([FIRST].into(), scenario.setup.replicas_of(0).skip(1).collect());
+        scenario
+            .at_leader(1000..12_000, Harm::Reject { one, other })
+            .with(2000..2100, Harm::Kill(FIRST))
+    }
+
+    #[test]
+    #[should_panic(expected = "Error(Unavailable) without cause")]
+    fn a_gateway_that_starts_beside_the_leader_alone_serves_ids() {
+        beside_the_leader_alone(1).records();
+    }
+
+    #[test]
+    #[should_panic(expected = "unlogged without cause")]
+    fn a_gateway_that_starts_beside_the_leader_alone_logs_its_answers() {
+        let mut scenario = beside_the_leader_alone(2);
+        scenario.scripts.iter_mut().for_each(|it| it.brings_no_id = true);
+        let problems = scenario.run(false).problems;
+        assert_eq!(problems.iter().find(|it| it.contains("an answer was unlogged")), None);
+    }
+
     /// A lost packet holds up one way of one link for 200 ms. Each of the leader's loses two a second.
     #[test]
     #[should_panic(expected = "were hindered")]

@@ -456,3 +456,41 @@ fn text_that_a_connection_may_hold_keeps_out_its_tenants_next_request_and_fails_
         assert_eq!(is_refused(&mut gateway, now, 1), holds_text);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Of an answer that another gateway began.
+    fn resume_at(gateway: &mut Lone) -> Chat {
+        let chat = chat("resumed", 1);
+        gateway.give_to_peer(&chat, "decode", (&[TokenId(1)], None));
+        Chat { resume_after: Some(Cursor::start(chat.key, chat.body).id()), ..chat }
+    }
+
+    fn send(gateway: &mut Lone, clients: std::ops::Range<u64>, chat: &Chat) {
+        for client in clients.map(ClientId) {
+            gateway.handle_request(Duration::ZERO, client, chat.clone(), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
+    fn only_memory_limits_the_resumes_of_one_answer() {
+        let mut gateway = gateway_with_two_workers();
+        let resume = resume_at(&mut gateway);
+        send(&mut gateway, 0..513, &resume);
+        assert_eq!(told(&mut gateway, Code::Busy), [0; 0], "a resume was refused");
+    }
+
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
+    fn a_resume_waits_behind_any_number_of_bodies_that_contend_for_ids() {
+        let mut gateway = gateway_with_two_workers();
+        let resume = resume_at(&mut gateway);
+        // The table has yet to judge the first body.
+        gateway.is_cut_off = true;
+        send(&mut gateway, 0..1, &Chat { key: resume.key, ..chat("other", 2) });
+        send(&mut gateway, 1..66, &resume);
+        assert_eq!(told(&mut gateway, Code::Unavailable), [0; 0], "a resume was refused");
+    }
+}

@@ -265,6 +265,18 @@ mod known_issues {
     use crate::support::frames::{DATA, END_HEADERS, END_STREAM, HEADERS, POST, frame};
 
     #[test]
+    #[should_panic(expected = "its resume was refused")]
+    fn a_draining_gateway_takes_a_resume() {
+        let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
+        let (api, chat) = (gateway.api(), Chat::new(1, ENDLESS));
+        let mut stream = api.open(&chat);
+        let resume = chat.resuming(&stream.read_events(2));
+        gateway.drain();
+        wait_until("its drain", || api.send(&Chat::new(1, 1)).reply().status == 503);
+        assert_eq!(api.send(&resume).reply().status, 200, "its resume was refused");
+    }
+
+    #[test]
     #[should_panic(expected = "it is still open")]
     fn a_drain_does_not_wait_for_an_idle_http2_client_that_has_read_a_long_answer() {
         let (_etcd, _workers, gateway) = fleet_with_gateway("instant", "1h");

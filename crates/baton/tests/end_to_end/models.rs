@@ -287,6 +287,23 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "its resume was refused")]
+    fn a_resume_waits_for_a_model_that_its_gateway_has_yet_to_meet() {
+        let [etcd] = Etcd::cluster();
+        let start_gateway =
+            |name: &str| Lone::start(&format!("gateway --name {name} {}", etcd.flags()));
+        let (first, _others) = (start_gateway("first"), workers("other", &etcd.flags()));
+        let own =
+            workers("own", &format!("{} --served-model-name own --model-seed 7", etcd.flags()));
+        wait_until_served(&first, "own");
+        let chat = Chat::new(1, ENDLESS).of_model("own", 7);
+        let resume = chat.resuming(&first.ready_api().open(&chat).read_events(2));
+        own.iter().for_each(Lone::freeze);
+        let second = start_gateway("second");
+        assert_eq!(second.ready_api().send(&resume).reply().status, 200, "its resume was refused");
+    }
+
+    #[test]
     #[should_panic(expected = "kept out another's")]
     fn a_tenants_uploads_that_have_yet_to_name_their_model_leave_it_room_for_another() {
         assert_uploads_leave_room_for_another_model(r#"{"messages":["#);

@@ -453,6 +453,19 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a resume was refused")]
+    fn resumes_are_served_however_full_the_usage_logs_buffer_is() {
+        let logs = Logs::new();
+        symlink("/dev/full", logs.path()).unwrap();
+        let (_node, api, _fleet) = lone_gateway(&format!("--usage-log-buffer 10 {}", logs.flag()));
+        let chat = Chat::new(1, 5);
+        let resume = chat.header("last-event-id", &api.ask(&chat).event_ids[0].0);
+        for _ in 0..100 {
+            assert_eq!(api.ask(&resume).ending, "length", "a resume was refused");
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "only the second was billed")]
     fn a_whole_answer_that_is_cut_off_just_before_its_end_is_billed() {
         let logs = Logs::new();
