@@ -5,7 +5,7 @@
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
 | `unavailable` under `([a-z]{1,100} ?){1,100}` | llguidance runs out of fuel in the middle of the answer | The matcher then goes on without its patterns, which the gateway checks | `test_a_grammar_that_passes_its_trial_can_be_followed_to_its_end` |
-| `unavailable`, if `stop_token_ids` has a token that the grammar needs | A stop token is masked until the grammar may end, which left no token | One that is the only way on is text from then on | `test_a_stop_token_that_a_grammar_needs_is_text` |
+| `unavailable`, if `stop_token_ids` has a token that the grammar needs | A stop token is masked until the grammar may end, which left no token | One that is the only way on is text, [for that step](a-needed-stop-token-never-stopped-again.md) | `test_a_stop_token_that_a_grammar_needs_is_text` |
 | `invalid_answer` for a forced call, with Gemma 4 or MiniMax M3 | vLLM has no grammar for them | The gateway writes one for the call's start, in `forcing.rs` | `a_call_is_forced_in_a_format_that_has_no_grammar` |
 | 503 after a minute, for a thinking budget beside `allowed_token_ids` or `bad_words` | The budget forces a tag that they forbid | 400, unless thinking is off or the budget cannot be spent | `test_a_budget_that_could_not_end_the_reasoning_is_refused` |
 | 400 for an `integer` up to 1.7976931348623157e308 | Each of its 309 digits nested a pattern | A bound has at most 40 digits in a grammar | `test_an_integers_bound_may_be_the_largest_double` |

@@ -61,12 +61,13 @@ class Answer(StructuredOutputGrammar):
             grammars: list[Matcher | None] = [*matchers] or [None]
             matchers, reasoning = [Messages(it, reasoning, texts) for it in grammars], None
         self._matchers, self._reasoning, self._texts = matchers, reasoning, texts
-        self._ends, self._banned, self._stop_ids = ends, banned, stop_ids or []
-        self._ends_mask = mask_of(ends, len(texts))
+        self._all_ends, self._banned, self._stop_ids = ends, banned, stop_ids or []
+        self._all_stop_ids = [*self._stop_ids]
         # The bits after the last token's stand for nothing.
         self._padding = ~mask_of(range(len(texts) % 32 or 32), 32)[0]
-        self._texts_mask = ~mask_of(banned | ends, len(texts))
-        self._texts_mask[-1] &= ~self._padding
+        self._take_for_text(set())
+        # The request's length when it last had a mask. All the masks of one step see the same.
+        self._masked_at: int | None = None
         first = State(reasoning.first_thought() if reasoning else None, (0,) * len(matchers))
         self._states = deque([first], STATES_KEPT)
         self._has_failed = False
@@ -98,8 +99,15 @@ class Answer(StructuredOutputGrammar):
 
     @guarded(lambda *_: [], bad_grammar)
     def validate_tokens(self, tokens: list[int]) -> list[int]:
+        """Ends a draft early where a stop token could be both text and a stop within one step."""
         count = 0
-        while count < len(tokens) and not self.is_terminated() and self._take(tokens[count]):
+        for token in tokens:
+            could_stop = self._all_stop_ids and self._may_end()
+            if token in self._all_stop_ids or self.is_terminated() or not self._take(token):
+                break
+            if could_stop and not self._may_end():
+                self.rollback(1)
+                break
             count += 1
         self.rollback(count)
         return tokens[:count]
@@ -115,6 +123,10 @@ class Answer(StructuredOutputGrammar):
 
     @guarded(_fail_mask, bad_grammar)
     def fill_bitmask(self, bitmask: Any, batch_index: int) -> None:
+        if self._all_stop_ids and (request := self.request):
+            if self._ends != self._all_ends and request.num_tokens != self._masked_at:
+                self._take_for_text(set())
+            self._masked_at = request.num_tokens
         if self._has_failed or not (mask := self._mask()).any():
             raise ValueError("it allows no next token")
         self._fill(bitmask[batch_index], mask)
@@ -180,6 +192,8 @@ class Answer(StructuredOutputGrammar):
     def _mask(self) -> Any:
         thought = self._states[-1].thought
         if thought and self._reasoning and (forced := self._reasoning.forced(thought)) is not None:
+            if forced in self._stop_ids and not self._may_end():
+                self._take_for_text({forced})
             return mask_of([forced], len(self._texts))
         if thought and self._reasoning and self._reasoning.may_be_skipped(thought):
             tags = mask_of(self._reasoning.first_ids, len(self._texts))
@@ -198,12 +212,17 @@ class Answer(StructuredOutputGrammar):
         return numpy.bitwise_or.reduce(masks)
 
     def _take_stops_for_text(self, allowed: Any) -> None:
-        """A stop token never cuts a grammar short. One that is the only way on stops nothing from then on."""
+        """A stop token never cuts a grammar short. One that is the only way on is text until the next step."""
         needed = {it for it in self._stop_ids if allowed[it // 32] >> it % 32 & 1} - self._banned
-        self._stop_ids[:] = [it for it in self._stop_ids if it not in needed]
-        self._ends = self._ends - needed
-        self._ends_mask = mask_of(self._ends, len(self._texts))
-        self._texts_mask |= mask_of(needed, len(self._texts))
+        self._take_for_text(needed | (self._all_ends - self._ends))
+
+    def _take_for_text(self, stop_ids: set[int]) -> None:
+        """All other stop tokens end the answer, here and in vLLM."""
+        self._stop_ids[:] = [it for it in self._all_stop_ids if it not in stop_ids]
+        self._ends: set[int] = self._all_ends - stop_ids
+        self._ends_mask: Any = mask_of(self._ends, len(self._texts))
+        self._texts_mask: Any = ~mask_of(self._banned | self._ends, len(self._texts))
+        self._texts_mask[-1] &= ~self._padding
 
 
 def enforce_grammars(manager: Any) -> None:

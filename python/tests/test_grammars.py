@@ -6,6 +6,7 @@ import random
 from collections.abc import Callable, Iterator
 from itertools import product
 from typing import Any
+from unittest import mock
 
 import pytest
 import torch
@@ -199,6 +200,30 @@ def test_a_stop_token_that_a_grammar_needs_is_text(has_masks: bool) -> None:
             assert mask[0, token // 32] >> token % 32 & 1
         assert not answer.is_terminated() and answer.accept_tokens("id", [token])
     assert answer.is_terminated() and stops == [*b"z"]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_stop_token_that_a_grammar_has_needed_stops_it_later(is_resumed: bool) -> None:
+    stops, mask = [*b"y"], torch.zeros(1, -(-len(TOKENS) // 32), dtype=torch.int32)
+    request = mock.Mock(num_tokens=0)
+    matchers = COMPILER.compile("regex", "ayy.*").matchers
+    answer = Answer(matchers, None, TOKENS, {0, *stops}, set(), stops).of(request)
+    for place, token in enumerate(b"ayyy"):
+        if place == 3 or not is_resumed:
+            answer.fill_bitmask(mask, 0)
+            assert mask[0, token // 32] >> token % 32 & 1
+        # vLLM looks in its list before the grammar has the token.
+        assert (token in stops) == (place == 3) or (is_resumed and place < 3)
+        request.num_tokens += 1
+        assert not answer.is_terminated() and answer.accept_tokens("id", [token])
+    assert answer.is_terminated()
+
+
+@pytest.mark.parametrize(("pattern", "draft"), [("ay.*", b"ayy"), ("a(by)?", b"ab")])
+def test_no_draft_makes_a_stop_token_both_text_and_a_stop(pattern: str, draft: bytes) -> None:
+    matchers = COMPILER.compile("regex", pattern).matchers
+    answer = Answer(matchers, None, TOKENS, {0, *b"y"}, set(), [*b"y"])
+    assert answer.validate_tokens([*draft]) == [*b"a"] and answer.accept_tokens("id", [*draft])
 
 
 def test_a_value_that_could_never_end_is_not_begun() -> None:

@@ -38,11 +38,14 @@ def manager_of(is_a_token: bool) -> Any:
 class Answering:
     """A request whose grammar waits for the end of its reasoning, if it is given `rules`."""
 
-    def __init__(self, rules: Any = None, is_a_token: bool = True, **constraint: Any) -> None:
+    def __init__(
+        self, rules: Any = None, is_a_token: bool = True, stops: str = "", **constraint: Any
+    ) -> None:
         self.manager = manager_of(is_a_token)
         self.encode = self.manager.tokenizer.encode
         end = self.encode("</think>")[0] if is_a_token else "</think>"
-        sampling = SamplingParams(structured_outputs=StructuredOutputsParams(**constraint))
+        outputs = StructuredOutputsParams(**constraint)
+        sampling = SamplingParams(structured_outputs=outputs, stop_token_ids=self.encode(stops))
         sampling.all_stop_token_ids.add(END)
         self.request: Any = Request("id", [1], sampling, None, reasoning_ended=True)
         state = self.request.structured_output_request
@@ -102,6 +105,13 @@ def test_a_budget_counts_from_the_tag_that_opens_the_answer_and_from_no_other(
         assert it.allowed() == {token} and it.write([token])
     assert it.write("<think> a b c d") and {END, START, 500} <= it.allowed()
     assert Answering(rules, is_a_token, json_object=True).write("A <think> a b c d e")
+
+
+def test_a_budget_may_force_a_stop_token_before_its_grammar() -> None:
+    it = Answering({"budget": 1, "needs_answer": True}, stops="</think>", choice=["yes"])
+    assert it.write("a") and it.allowed() == {*it.encode("</think>")}
+    assert not it.request.sampling_params.stop_token_ids
+    assert it.write("</think>yes") and END in it.allowed()
 
 
 def tag(**format: Any) -> dict[str, str]:
