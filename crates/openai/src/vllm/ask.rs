@@ -49,9 +49,8 @@ impl Vllm {
 
         // The prompts of a list differ only in their tokens and limits, so the first stands for all.
         let (first, params) = &mut all[0];
-        if params.structured_outputs.is_none()
-            && let Some(tag) = self.parsers.tag_that_forces_a_call(&draft.demands)
-        {
+        let is_tagged = params.structured_outputs.as_ref().map(|it| it.structural_tag.is_some());
+        if let Some(tag) = self.parsers.tag_that_forces_a_call(&draft.demands, is_tagged) {
             first.set_structural_tag(&tag, params);
         }
         let prompt = plan::Prompt {

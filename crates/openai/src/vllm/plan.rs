@@ -133,7 +133,20 @@ impl Parsers {
         demands.calls.iter().try_for_each(|_| self.call_format().map(drop))
     }
 
-    pub(super) fn tag_that_forces_a_call(&self, demands: &Demands) -> Option<Value> {
+    /// `None` if vLLM's own grammar stands. `is_tagged` is as a [`Prompt`]'s.
+    pub(super) fn tag_that_forces_a_call(
+        &self,
+        demands: &Demands,
+        is_tagged: Option<bool>,
+    ) -> Option<Value> {
+        // A client's format would mask the call, and the parser checks any content against it.
+        let is_only_format = is_tagged == Some(false)
+            && matches!(demands.grammar, Some(Grammar::Content(_)))
+            && !self.forces_json
+            && self.tools.as_deref() != Some(MISTRAL);
+        if is_tagged.is_some() && !is_only_format {
+            return None;
+        }
         forcing::structural_tag(self.call_format?, demands.calls.as_ref()?, &self.special_tokens)
     }
 
@@ -578,11 +591,28 @@ mod tests {
     fn a_call_is_forced_in_a_format_that_has_no_grammar() {
         let start = |choice| {
             let demands = demands(with_tools(json!({"tool_choice": choice})));
-            let tag =
-                known(json!({"tools": "gemma4"})).unwrap().tag_that_forces_a_call(&demands)?;
+            let tag = known(json!({"tools": "gemma4"}))
+                .unwrap()
+                .tag_that_forces_a_call(&demands, None)?;
             Some(tag["format"]["elements"][2]["elements"][0]["value"].clone())
         };
         assert_eq!([start("required"), start("auto")], [Some("<|tool_call>call:f{".into()), None]);
+    }
+
+    #[test]
+    fn such_a_call_takes_the_place_of_a_format_that_would_mask_it() {
+        let format = json!({"tool_choice": "required", "response_format": {"type": "json_object"}});
+        let own = json!({"tool_choice": "required", "structured_outputs": {"grammar": "a"}});
+        for (parsers, body, is_tagged, is_forced) in [
+            (json!({"tools": "gemma4"}), &format, false, true),
+            (json!({"tools": "gemma4"}), &format, true, false),
+            (json!({"tools": "gemma4"}), &own, false, false),
+            (json!({"tools": "gemma4", "forces_json": true}), &format, false, false),
+        ] {
+            let demands = demands(with_tools(body.clone()));
+            let tag = known(parsers).unwrap().tag_that_forces_a_call(&demands, Some(is_tagged));
+            assert_eq!(tag.is_some(), is_forced, "{body}");
+        }
     }
 
     #[test]
