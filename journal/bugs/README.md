@@ -460,6 +460,10 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A grammar cut an XML call's value at a closing tag](grammar-cut-a-value-at-a-closing-tag.md)
 - [A required property that came early took an earlier one's name](a-value-under-an-earlier-name.md)
 - [Constraints that were accepted, and then failed or never ended](constraints-that-failed-after-admission.md)
+- [A token of `stop_token_ids` that a grammar had needed never stopped its answer again](a-needed-stop-token-never-stopped-again.md)
+- [A lookahead in a tool's schema broke valid calls, or got a 400 where that tool could not be called](an-unreadable-rule-broke-a-call-that-was-not-strict.md)
+- [Half of Gemma 4's reasoning tag freed an answer from its grammar](half-a-reasoning-tag-freed-an-answer-from-its-grammar.md)
+- [`response_format` masked a forced call of Gemma 4's](a-response-format-masked-a-forced-call.md)
 - [A GLM call with a nullable string never ended](glm-call-with-a-nullable-string-never-ended.md)
 - [Mistral's JSON was taken for reasoning, and never ended](a-format-was-taken-for-tagged-reasoning.md)
 - [A valid strict XML call was read with a wrong type, and got `invalid_answer`](strict-xml-arguments-had-the-wrong-type.md)

@@ -53,7 +53,7 @@ pub enum BeginsIn {
     Body,
     /// In its reasoning if it begins with that tag, or if the end of that follows.
     Either,
-    /// In its reasoning if it begins with that tag. Otherwise its grammar holds from the first token.
+    /// In its reasoning if it begins with that tag, or its first special token. Otherwise its grammar holds from the first token.
     TagOrGrammar,
 }
 
@@ -226,6 +226,13 @@ impl Parser {
                 Phase::Harmony(harmony) => harmony.push_special(name, parser.position, pieces),
                 _ => Ok(()),
             });
+        }
+        // The engine goes by a tag's first token, and then waits for the end of the reasoning.
+        if let Some(Reasoning { format, begins_in, .. }) = &mut self.reasoning
+            && (self.position, *begins_in) == (0, BeginsIn::TagOrGrammar)
+            && [format.start, format.end].iter().any(|it| it.starts_with(name))
+        {
+            *begins_in = BeginsIn::Reasoning;
         }
         let is_for_call = |body: &Body| body.is_in_call() || body.format().uses(name);
         let tags = self.reasoning.iter().flat_map(|it| [it.format.start, it.format.end]);

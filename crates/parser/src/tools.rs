@@ -93,10 +93,11 @@ impl Tools {
         tools.map(|it| size_of::<Tool>() + TREE_FACTOR * it.text().len()).sum()
     }
 
-    /// Fails if a strict tool has a rule that no call could be checked against.
+    /// Fails if a strict tool that may be called has a rule that no call could be checked against.
     pub fn survey(&self) -> Result<(), Error> {
         let mut checker = self.checker();
-        let mut strict = self.offered.values().flatten().filter(|it| it.is_strict);
+        let callable = self.offered.iter().filter(|it| self.allow(it.0, 0)).flat_map(|it| it.1);
+        let mut strict = callable.filter(|it| it.is_strict);
         strict.try_for_each(|it| checker.survey(it.text()))
     }
 

@@ -76,6 +76,8 @@ struct Walk<'a> {
     /// Such as `draft-07`, if it names one of those.
     draft: Option<&'a str>,
     depth: usize,
+    /// It only looks for an argument's type. No survey has vouched for its schema, which need not hold.
+    skips_unreadable: bool,
     /// By the addresses of a schema and a value, for each schema that can be reached in several ways.
     verdicts: HashMap<[*const Value; 2], Verdict<'a>>,
 }
@@ -126,7 +128,19 @@ impl<'a> Walk<'a> {
     fn new(root: &'a Value, checker: &'a mut Checker) -> Self {
         let mut steps = root["$schema"].as_str().unwrap_or_default().split('/').take(4);
         let draft = steps.find(|it| it.starts_with("draft-"));
-        Self { root, checker, draft, depth: 0, verdicts: HashMap::new() }
+        Self { root, checker, draft, depth: 0, skips_unreadable: false, verdicts: HashMap::new() }
+    }
+
+    fn for_types(root: &'a Value, checker: &'a mut Checker) -> Self {
+        Self { skips_unreadable: true, ..Self::new(root, checker) }
+    }
+
+    /// `otherwise` stands for a rule that cannot be read, if this walk may skip one.
+    fn or_skip<T>(&self, result: Result<T, Stop>, otherwise: T) -> Result<T, Stop> {
+        match result {
+            Err(Stop::Unreadable(_)) if self.skips_unreadable => Ok(otherwise),
+            result => result,
+        }
     }
 
     fn spend(&mut self, steps: usize) -> Result<(), Stop> {

@@ -20,7 +20,7 @@ pub(crate) fn misread_argument<'a>(
     others: &'a [(String, Value)],
     checker: &mut Checker,
 ) -> Result<Option<&'a str>, Stop> {
-    let mut walk = Walk::new(schema, checker);
+    let mut walk = Walk::for_types(schema, checker);
     if walk.allows(schema, given)? {
         return Ok(None);
     }

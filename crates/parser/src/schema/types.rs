@@ -130,7 +130,7 @@ impl Allowed {
         for tool in tools {
             allowed.is_strict = tool.is_strict;
             let root = tool.schema;
-            let mut walk = Walk::new(root, checker);
+            let mut walk = Walk::for_types(root, checker);
             let types = walk.types(root, Some(argument), &mut allowed)?;
             if walk.has_longer_name(name)? {
                 return Err(Error::new(format!("a `>` may have cut the name `{name:.64}` short")));
@@ -150,7 +150,7 @@ impl Allowed {
         for tool in tools {
             allowed.is_strict = tool.is_strict;
             let root = tool.schema;
-            let (mut walk, mut schemas) = (Walk::new(root, checker), vec![root]);
+            let (mut walk, mut schemas) = (Walk::for_types(root, checker), vec![root]);
             for step in path.clone() {
                 for outer in std::mem::take(&mut schemas) {
                     walk.find_inner(outer, step, &mut schemas)?;
@@ -287,7 +287,8 @@ impl<'a> Walk<'a> {
             return self.types(property, None, found);
         }
         for (pattern, property) in schema["patternProperties"].fields() {
-            if self.checker.search(pattern, name)? {
+            let is_match = self.checker.search(pattern, name);
+            if self.or_skip(is_match, false)? {
                 return self.types(property, None, found);
             }
         }

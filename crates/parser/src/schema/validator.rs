@@ -70,17 +70,17 @@ impl<'a> Walk<'a> {
                 for (keyword, rule) in rules {
                     walk.spend(1)?;
                     let verdict = match keyword.as_str() {
-                        keyword if !walk.knows(keyword) => None,
+                        keyword if !walk.knows(keyword) => Ok(None),
                         "$ref" | "$dynamicRef" if rule.as_str().is_some() => {
-                            let target = walk.follow(rule)?;
-                            walk.remembered(target, value)?
+                            walk.follow(rule).and_then(|target| walk.remembered(target, value))
                         }
-                        "allOf" => walk.first_breach(rule.items().iter().map(|it| (it, value)))?,
-                        _ if walk.holds(schema, keyword, rule, value)? => None,
-                        _ => breach(keyword),
+                        "allOf" => walk.first_breach(rule.items().iter().map(|it| (it, value))),
+                        _ => walk
+                            .holds(schema, keyword, rule, value)
+                            .map(|holds| if holds { None } else { breach(keyword) }),
                     };
-                    if verdict.is_some() {
-                        return Ok(verdict);
+                    if let Some(breach) = walk.or_skip(verdict, None)? {
+                        return Ok(Some(breach));
                     }
                 }
                 match value {
@@ -233,7 +233,8 @@ impl<'a> Walk<'a> {
     ) -> Result<Vec<&'a Value>, Stop> {
         let mut rules = Vec::from_iter(schema["properties"].get(name));
         for (pattern, rule) in schema["patternProperties"].fields() {
-            rules.extend(self.checker.search(pattern, name)?.then_some(rule));
+            let is_match = self.checker.search(pattern, name);
+            rules.extend(self.or_skip(is_match, true)?.then_some(rule));
         }
         rules.extend(schema.get("additionalProperties").filter(|_| rules.is_empty()));
         Ok(rules)

@@ -327,6 +327,32 @@ fn thousands_of_values_with_a_format_are_not_too_costly_to_check() {
 }
 
 #[test]
+fn a_rule_that_cannot_be_read_breaks_no_call_of_a_tool_that_is_not_strict() {
+    let unread = json!({"type": "string", "pattern": "^(?!-)"});
+    let optional = json!({"type": ["string", "null"]});
+    let with = |x: &Value, y: &Value| json!({"properties": {"x": x, "y": y}});
+    let (integer, elsewhere) = (json!({"type": "integer"}), json!({"type": "string", "$ref": "a"}));
+    for schema in [
+        with(&unread, &optional),
+        with(&elsewhere, &optional),
+        json!({"anyOf": [with(&unread, &json!({"type": "null"})), with(&integer, &integer)]}),
+        json!({"patternProperties": {"^(?!-)": optional}, "additionalProperties": optional}),
+    ] {
+        let setup = Setup { tools: Some(tools(QWEN, schema.clone(), false)), ..Setup::default() };
+        let call = qwen("a\n</parameter>\n<parameter=y>\nnull");
+        assert_eq!(read(setup, &call), r#"[w {"x": "a", "y": null}]"#, "{schema}");
+    }
+}
+
+#[test]
+fn a_rule_that_cannot_be_read_is_not_refused_in_a_tool_that_cannot_be_called() {
+    let mut tools = tools(QWEN, json!({"properties": {"x": {"pattern": "(?=a)"}}}), true);
+    tools.offered.insert("v".into(), vec![Tool::new(None, true)]);
+    let naming = |name: &str| Tools { choice: Choice::Named(name.into()), ..tools.clone() };
+    assert!(naming("v").survey().is_ok() && naming("w").survey().is_err());
+}
+
+#[test]
 fn a_rule_that_cannot_be_read_is_refused_and_never_passes() {
     for (rule, value) in [
         (json!({"pattern": "(?=a)a"}), json!("a")),
@@ -444,4 +470,24 @@ fn an_answer_that_ends_before_its_grammar_begins_is_an_error() {
     assert_eq!(read(unchecked.clone(), "a"), "(a)!");
     assert!(parse(unchecked.clone(), "a", End::StopString("x")).1.is_ok());
     assert!(parse(unchecked, "a", End::Length).1.is_ok());
+}
+
+#[test]
+fn an_answer_that_only_begins_the_tag_of_its_reasoning_is_in_its_reasoning() {
+    let format = ReasoningFormat::named("gemma4").unwrap();
+    for (thought, shown) in
+        [("thought Hm", "(<|channel>thought Hm)yes"), ("thought\nHm", "(Hm)yes")]
+    {
+        let reasoning =
+            Reasoning { format, begins_in: BeginsIn::TagOrGrammar, ends_at_token: true };
+        let (reasoning, constraint) = (Some(reasoning), Some(Constraint::Grammar));
+        let setup = Setup { reasoning, constraint, has_grammar: true, ..Setup::default() };
+        let (mut parser, pieces) = (Parser::new(setup), &mut Vec::new());
+        parser.push_special("<|channel>", pieces).unwrap();
+        parser.push(thought, pieces).unwrap();
+        parser.push_reasoning_end(pieces).unwrap();
+        parser.push("yes", pieces).unwrap();
+        let result = parser.finish(End::Stop, pieces);
+        assert_eq!(show(pieces, &result), shown);
+    }
 }
