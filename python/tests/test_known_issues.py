@@ -4,12 +4,16 @@ import json
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
-from matching import COMPILER, STRING, tag
-from test_arguments import forced_call, taking
+from matching import COMPILER, INTEGER, STRING, judge, tag
+from test_arguments import forced_call, tag_of_call, taking
+from test_reasoning import END, Answering
 from trier import Trier
 
+from baton_kv.hooks import _why_fatal
 from baton_kv.trials import Unfit
 
 
@@ -33,6 +37,47 @@ def test_a_tag_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier) ->
 def test_a_string_with_any_pattern_may_quote_its_closing_tag() -> None:
     allows = forced_call("mimo", taking(STRING | {"pattern": ";$"}))
     assert allows("<tool_call><function=w><parameter=x>a;</parameter>b;", is_whole=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_strict_string_may_spell_an_argument_that_is_not_allowed() -> None:
+    allows = forced_call("mimo", taking(STRING) | {"additionalProperties": False})
+    call = "<tool_call><function=w><parameter=x>a</parameter>"
+    if not allows(call + "b", is_whole=False):
+        pytest.fail("this is not how a call begins")
+    assert allows(call + "<parameter=b>more", is_whole=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_bounded_string_of_kimi_k3_may_have_the_start_of_a_tag() -> None:
+    allows = forced_call("kimi_k3", taking(STRING | {"maxLength": 9}))
+    call = "<|open|>response<|sep|><|close|>response<|sep|><|open|>tools<|sep|>"
+    call += '<|open|>call tool="w" index="1"<|sep|><|open|>argument key="x" type="string"<|sep|>'
+    if not allows(call + "f < x", is_whole=False):
+        pytest.fail("this is not how a call begins")
+    assert allows(call + "f <| x", is_whole=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_property_that_comes_early_is_not_bent_into_one_that_shares_two_letters() -> None:
+    allows = judge({"properties": {"total": INTEGER, "top": INTEGER}, "required": ["total", "top"]})
+    assert allows('{"top"', is_whole=False) or not allows('{"to', is_whole=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_forced_call_is_enforced_in_reasoning_that_never_ends() -> None:
+    rules = {"call_end": "</tool_call>", "needs_answer": True}
+    it = Answering(rules, structural_tag=tag_of_call("hermes", {"type": "object"}))
+    other_call = 'So <tool_call>\n{"name": "other", "arguments": {}}\n</tool_call>'
+    assert not it.write(other_call) or END not in it.allowed()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_prompt_is_scored_beside_adapters_on_a_cpu_with_any_model_runner() -> None:
+    """These are the settings of vLLM 0.34."""
+    config = mock.Mock(lora_config=SimpleNamespace(), use_v2_model_runner=True)
+    config.device_config.device_type, config.cache_config.kv_sharing_fast_prefill = "cpu", False
+    assert _why_fatal(mock.Mock(prompt_token_ids=[1, 2]), config) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

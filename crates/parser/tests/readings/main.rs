@@ -929,6 +929,29 @@ mod known_issues {
         parse(setup, &json!(vec![1; 500]).to_string(), End::Stop).1.unwrap();
     }
 
+    /// It stands for `root ::= "yes" "\n"?`, whose text a parser is not given.
+    #[test]
+    #[should_panic(expected = "only a whole text")]
+    fn text_that_stop_cuts_is_served_if_its_grammar_may_end_there() {
+        let setup = Setup { constraint: Some(Constraint::Grammar), ..Setup::default() };
+        parse(setup, "yes", End::StopString("\n")).1.unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "Unicode's classes")]
+    fn a_schema_may_have_dozens_of_unicode_classes_that_ignore_case() {
+        let field = |it| (format!("f{it}"), json!({"pattern": format!(r"(?i)^{it}\p{{L}}$")}));
+        let schema = json!({"properties": Value::from_iter((0..33).map(field))});
+        Constraint::Schema(schema.to_string().into()).survey().unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "lookaround")]
+    fn a_rule_that_no_answer_could_reach_is_not_refused() {
+        let schema = json!({"enum": [1, 2], "pattern": "(?=a)"});
+        Constraint::Schema(schema.to_string().into()).survey().unwrap();
+    }
+
     /// The template writes null with the same tokens.
     #[test]
     #[should_panic(expected = "it was misread")]

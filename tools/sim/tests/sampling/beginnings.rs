@@ -217,12 +217,13 @@ fn a_duplicate_with_another_prompt_model_or_parser_is_told_how_its_answer_began(
     }
 }
 
+fn parsed_by(name: &str) -> Chat {
+    let parsers = Parsers { calls: Some(NameDigest::of(name)), reasoning: None };
+    Chat { terms: Terms { parsers, ..Terms::default() }, ..chat() }
+}
+
 #[test]
 fn a_resume_gets_an_error_if_the_parser_of_its_calls_has_been_replaced() {
-    let parsed_by = |name| {
-        let parsers = Parsers { calls: Some(NameDigest::of(name)), reasoning: None };
-        Chat { terms: Terms { parsers, ..Terms::default() }, ..chat() }
-    };
     let mut fleet = Fleet::new(&PAIR);
     let first = fleet.first_tokens("g0", &parsed_by("hermes"));
     let changed = Client::resuming(&first, parsed_by("qwen3_coder"));
@@ -238,5 +239,26 @@ fn an_answer_keeps_its_limit_when_the_default_changes() {
         let resume = fleet.rest("g1", &Client::resuming(&first, Chat { max_tokens, ..chat() }));
         assert_eq!((resume.tokens.len(), resume.cursor.unwrap().max_tokens()), (100, 100));
         assert_eq!(resume.ending, Some(Ok(())));
+    }
+}
+
+mod known_issues {
+    use baton_ids::Settings;
+    use baton_ids::testing::Group;
+    use baton_protocol::table::{Order, TableId};
+
+    use super::*;
+
+    /// The table follows the rules of 0.2.0, and so keeps no more of a beginning than that did.
+    #[test]
+    #[should_panic(expected = "it was parsed in another way")]
+    fn an_answer_that_began_before_an_upgrade_keeps_its_parsers() {
+        let settings = Settings { rules: 3, ..Settings::with_lease(600 * SECOND) };
+        let mut table = Group::new(Duration::ZERO, TableId(1), settings);
+        table.order(Duration::ZERO, Order::Confirm { none_lost: true });
+        let mut fleet = Fleet::with_table(&PAIR, table);
+        let first = fleet.first_tokens("g0", &parsed_by("hermes"));
+        let resume = fleet.rest("g1", &Client::resuming(&first, parsed_by("qwen3_coder")));
+        assert_ne!(resume.ending, Some(Ok(())), "it was parsed in another way");
     }
 }
