@@ -562,3 +562,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Gateways disagree on roles after a burst](gateways-disagree-on-roles-after-a-burst.md), which is open
 - [Usage log: an idle gateway kept a removed file open, so its disk stayed full](usage-log-idle-gateway-kept-a-full-disk-full.md)
 - [Secrets, certificates and keys: three open bugs in reloading files](what-a-check-of-the-operators-tools-found.md)
+- [Streams that waited for room shut out tenants under their share](waiting-streams-shut-out-modest-tenants.md)

@@ -13,6 +13,8 @@
 - A tenant's only stream has room saved for it, unless it needs over half of the pool.
 - Streams that outgrow a pool evict a tenant that is over its share before one that is not, since that one can no longer take its pages back.
 
+[A check of this fix](waiting-streams-shut-out-modest-tenants.md) narrowed the first and the third.
+
 ## What was tried
 
 Simulated, with that traffic at 18 requests a second on 4 prefills, 12 decodes and 4 gateways, for 60 s. One run each.

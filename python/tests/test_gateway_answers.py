@@ -170,7 +170,7 @@ def test_what_cannot_be_honoured_gets_a_400(up: Up, fields: Json) -> None:
         answer_to(up, chat("Hi") | fields)
 
 
-def test_a_schema_that_vllm_fails_is_tried_twice_and_blames_no_worker(up: Up) -> None:
+def test_a_schema_that_vllm_fails_ends_its_request_and_blames_no_worker(up: Up) -> None:
     """The first is refused by its trial. The second passes that, and meets a limit in decode."""
     client = up.client().with_options(max_retries=2)
     loop = {"type": "json_schema", "json_schema": {"name": "loop", "schema": {"$ref": "#"}}}
@@ -179,7 +179,7 @@ def test_a_schema_that_vllm_fails_is_tried_twice_and_blames_no_worker(up: Up) ->
     [letter] = AutoTokenizer.from_pretrained(MODEL).encode(" a")
     costly = {"type": "regex", "pattern": " a(.*[aeio].{12}){300}"}
     fields = {"response_format": {"type": "structural_tag", "format": costly}, "max_tokens": 200}
-    with pytest.raises(openai.InternalServerError, match="failed this request twice"):
+    with pytest.raises(openai.InternalServerError, match="grammar cannot be followed"):
         client.chat.completions.create(**plainly(chat("Hi", logit_bias={letter: 100}, **fields)))
     metrics = Metrics(HTTP.get(up.fleet["nodes"][0]["admin"] + "/metrics").text)
     assert metrics.sum("baton_transfers_stalled") == 0

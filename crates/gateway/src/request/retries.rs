@@ -28,6 +28,9 @@ const PAUSED_BACKOFF: Duration = Duration::from_millis(100);
 /// and the one with the most room may be wanted for prompts.
 const FAVOURITES_REFUSALS_MAX: u32 = 12;
 
+/// For so long a preempted stream takes only free pages. By then its tenant may be the one that is under its share.
+const PREEMPTS_NOBODY_FOR: Duration = Duration::from_millis(1500);
+
 #[derive(Default)]
 pub(super) struct Retries {
     not_before: Duration,
@@ -101,6 +104,10 @@ impl Retries {
     /// How long ago it was preempted, if it has had no stream since.
     pub(super) fn preempted_for(&self, now: Duration) -> Option<Duration> {
         self.preempted_at.map(|at| now - at)
+    }
+
+    pub(super) fn was_just_preempted(&self, now: Duration) -> bool {
+        self.preempted_for(now).is_some_and(|it| it < PREEMPTS_NOBODY_FOR)
     }
 
     pub(super) fn is_progressing(&self, now: Duration) -> bool {

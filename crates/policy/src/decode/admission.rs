@@ -23,6 +23,10 @@ const PAGE_SLACK: f64 = 1.0 / 128.0;
 /// stream, running or waiting, only when its tenant has asked for this long. Its gateway waits longer.
 const CLAIM_AFTER: Duration = Duration::from_millis(500);
 
+/// A stream may wait for long. So of the room that is saved for it, tenants within an equal share may have one
+/// page of the pool in this many.
+const UNSAVED_ONE_IN: usize = 16;
+
 /// Tenants within an equal share may take a full batch this many streams over its cap.
 const STREAMS_OVERCOMMITTED_MAX: usize = 1024;
 
@@ -35,6 +39,8 @@ pub struct Admission {
 #[derive(Default)]
 struct Waiters {
     saves_room_until: Duration,
+    /// The most pages that have been available while room has been saved.
+    pages_saved: usize,
     /// A stream that would take its tenant above the level may keep out only that tenant's requests.
     saves_own_room_until: BTreeMap<Account, Duration>,
     /// Since when each tenant has asked for streams' pages, and when it will count as having stopped.
@@ -142,12 +148,18 @@ impl Waiters {
         }
         let need = new_pages + if is_new { streams.min(pool.size / 50) } else { 0 };
         let is_saving_room = is_new && now < self.saves_room_until;
+        self.pages_saved =
+            if now < self.saves_room_until { self.pages_saved.max(pool.available) } else { 0 };
         let room = if is_saving_room { 0.0 } else { pool.available as f64 };
         if need as f64 + pool.size as f64 * PAGE_SLACK <= room {
             return Ok(need);
         }
         let shares = &claims.here;
         let is_owed = claims.is_within_share(account) && !shares.has_one_tenant();
+        let kept = self.pages_saved.saturating_sub(pool.size / UNSAVED_ONE_IN);
+        if is_saving_room && is_owed && kept > 0 && need + kept <= pool.available {
+            return Ok(need);
+        }
         // In small pools one long answer is over an equal share, and would wait for as long as others came.
         let is_only_stream =
             || !is_new && applicant.standing.other_tokens == 0 && !claims.is_crowding(account);

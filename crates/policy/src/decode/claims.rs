@@ -4,7 +4,7 @@
 //! tenants are compared by what they have of all the pools. A tenant within an equal share of those
 //! takes pages from any that is over one. Free pages may be scattered, so it also takes them from one
 //! that *crowds* this pool and is over its share of it, if that one has clearly more in all. A stream that
-//! has been preempted, or that could stay where it is, takes only free pages. So no preemption causes another.
+//! has just been preempted, or that could stay where it is, takes only free pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 

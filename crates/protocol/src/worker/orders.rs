@@ -49,7 +49,7 @@ pub struct Reserve {
     /// This worker computes its prompt too. That shares all pages but the last, and the ticket is for that one.
     #[n(47)]
     pub is_own_source: Option<bool>,
-    /// It has been preempted, or could stay where it is. So no stream of its class gives way to it.
+    /// It has just been preempted, or could stay where it is. So no stream of its class gives way to it.
     #[n(49)]
     pub preempts_nobody: Option<bool>,
 }

@@ -157,6 +157,35 @@ fn long_streams_in_every_pool_keep_nobody_out() {
     }
 }
 
+/// The hog's stream needs nearly half of the pool, and the others never leave it so much.
+#[test]
+fn a_stream_that_waits_for_room_leaves_some_to_a_modest_tenant() {
+    let mut scenario = fleet(20_000).sending(HOG, ask(150_000, ENDLESS), [500]);
+    scenario.setup.prefill_pages = 100_000;
+    for (tenant, at_ms) in (2..9).zip(every(1000, 4000..11_000)) {
+        scenario = scenario.sending(Tenant(tenant), ask(30_000, ENDLESS), [at_ms]);
+    }
+    let records = scenario.sending(MODEST, ask(10, 5), every(500, 15_000..25_000)).until(28_000);
+    assert!(records.longest_pause(HOG) > Duration::from_secs(10), "no stream waited");
+    assert_eq!(records.served(MODEST, 0), 100);
+}
+
+/// Its second stream puts it just over half of the pool, so that the first is preempted. Then the second ends.
+#[test]
+fn a_preempted_stream_takes_its_share_back_once_its_tenant_is_under_that() {
+    let mut scenario = fleet(8000)
+        .sending(MODEST, ask(38_000, ENDLESS), [500])
+        .sending(MODEST, ask(32_000, 500), [1500])
+        .sending(HOG, ask(6400, ENDLESS), every(400, 3000..20_000))
+        .sending(MODEST, ask(10, 5), every(500, 40_000..45_000));
+    scenario.setup.prefill_pages = 100_000;
+    let records = scenario.until(50_000);
+    assert_eq!(records.served(MODEST, 0), 100);
+    let stream = &records.of(MODEST).next().unwrap().connections[0];
+    assert!(stream.last_token > Duration::from_secs(49), "it still waits");
+    assert!(stream.longest_gap.length > Duration::from_secs(1), "it was not preempted");
+}
+
 /// Each pool has one stream, within its tenant's share of the fleet. The modest prompt fits beside none.
 #[test]
 fn a_long_stream_for_each_pool_keeps_no_smaller_tenant_out() {
