@@ -133,3 +133,8 @@ Rehearsing found a race in the script's own warm-up, which is mended, and it no 
 
 **That misses the goal of 80%** in five of six. Aborts, preemptions and late writes did not run there.
 One thing to look at there: a page's seal makes the pool's stride 16 bytes more than a multiple of 128, which may slow a DMA.
+
+## Tries to run faults on a GPU
+
+Aborts, preemptions and late writes have not run on a GPU with these copies, and nor have sliding windows or FP8 in a test that can tell a wrong page from noise.
+On 10 January 2027 an H200 was asked for at 18:18, 18:30, 18:42, 18:57 and 19:35 UTC, after eleven tries earlier that day. None started.
