@@ -50,7 +50,9 @@ def test_each_data_parallel_rank_of_an_mla_model_is_a_worker(logs: Path) -> None
             assert len(done) == 2 and min(done) > 2, done
 
         flags = psutil.Process(up.nodes[1]["pid"]).cmdline()
-        with started(lone := Node("decode-9", logs, "--vllm", flags[flags.index("--vllm") + 1])):
+        lone = Node("decode-9", logs, "--vllm", flags[flags.index("--vllm") + 1])
+        lone.environment["BATON_SECRET"] = (logs / "state/secret").read_text().strip()
+        with started(lone):
             assert lone.process.wait(60) != 0 and "--data-parallel-rank" in lone.log()
 
 
