@@ -8,9 +8,11 @@ Once every replica knows rules 4, each entry names them. A replica of an earlier
 | A replica that drains asks for the earlier rules, and takes a snapshot | It cannot know that a rollback follows. Every restart would turn the new rules off, and take as long as a snapshot |
 | Name the new rules in a field that 0.2.0 skips | It would replay the log under the old ones, and serve another table than the others have |
 | Give the files names that 0.2.0 ignores, so that it starts empty by itself | A rollback of all replicas at once would look like a table that was never founded |
-| **The operator empties each replica's `--data-dir` as it is rolled back** | Chosen. It is one lost disk at a time, which the table survives. The empty replica says hello, the leader returns to rules 3, and the copy is from after that |
+| **The operator empties each replica's `--data-dir` as it is rolled back** | Chosen. It is one lost disk at a time, which the table survives. The empty replica says hello, the leader returns to rules 3, and [donors give no copy before that](bugs/id-table-rolled-back-replica-aborted.md) |
 
 A replica of this release no longer aborts at such an entry. It stays up with no vote, and says which release it needs.
+
+A lone `baton up` starts all its replicas at once, so it can go back only with a new table.
 
 ## The run
 

@@ -543,6 +543,11 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [A refused body erased its ID's kept answer, which then got `expired`](refused-body-erased-a-kept-answer.md)
 - [A finished answer got `model_not_found` once its adapter was unloaded](kept-answer-got-404-without-its-adapter.md)
 - [ID table: its rules fell to 1 after a restart beside a lost replica](id-table-rules-fell-to-1-after-a-restart.md)
+- [ID table: replicas of two releases disagreed after a setback, and a retry got a second text](id-table-releases-disagreed-after-a-setback.md)
+- [ID table: an empty replica of 0.2.0 aborted with `UnknownRules(4)`](id-table-rolled-back-replica-aborted.md)
+- [ID table: a second shard that had gone back was never shown it](id-table-second-shard-was-never-shown-its-setback.md)
+- [ID table: a backup from before the upgrade took no waits after `baton ids trust`](id-table-old-backup-took-no-waits-after-a-trust.md)
+- [ID table: a request that took over an ID got 503 if a replica was rolled back](id-table-rollback-failed-a-request-that-took-over-an-id.md)
 - [Parser: a stop token in reasoning delivered a drafted call, and showed hidden reasoning](a-stop-token-delivered-a-draft.md)
 - [Responses: `allowed_tools` let a namesake in a namespace be called](allowed-tools-allowed-a-namesake.md)
 - [Messages and Responses: a later system message was dropped, or got 400](a-later-system-message-was-dropped.md)

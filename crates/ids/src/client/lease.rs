@@ -34,6 +34,8 @@ pub(super) enum Stage {
     /// It has asked the table to end the lease.
     Releasing,
     Released,
+    /// Another shard has ended its lease. This one may have gone back too, and has yet to be shown it.
+    Witnessing,
     Lost,
 }
 
@@ -48,7 +50,7 @@ impl Lease {
     }
 
     pub(super) fn is_over(&self) -> bool {
-        matches!(self.stage, Stage::Released | Stage::Lost)
+        matches!(self.stage, Stage::Released | Stage::Witnessing | Stage::Lost)
     }
 
     /// When the gateway must end its streams.

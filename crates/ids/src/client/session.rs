@@ -269,6 +269,11 @@ impl<T> Session<T> {
         is_small.then(|| self.batch(now, lease, time, 0..self.sent, is_awaited))
     }
 
+    /// A batch of its oldest command with no outcome, for which nobody waits any more.
+    pub(super) fn oldest(&self, now: Duration, lease: LeaseId, time: Option<Duration>) -> Batch {
+        self.batch(now, lease, time, 0..self.pending.len().min(1), |_| false)
+    }
+
     fn copy_due_at(&self) -> Option<Duration> {
         self.copy_at.filter(|_| self.sent > 0 && !self.cancels.is_empty() && !self.is_hurried)
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use baton_protocol::RequestKey;
 use baton_protocol::table::{
-    Call, Command, LeaseId, Lessee, Outcome, Proposal, Renewal, Reply, Shard, Standing, TableId,
+    Call, Command, LeaseId, Lessee, Outcome, Proposal, Renewal, Reply, Shard, Slot, Standing,
+    TableId,
 };
 
 use super::answers::Answers;
@@ -116,6 +117,11 @@ impl ShardClient {
     pub(super) fn handle_reply(&mut self, now: Duration, reply: Reply) {
         let own = self.table();
         match reply {
+            Reply::Applied { table, .. } | Reply::LeaseEnded(table)
+                if self.lease.stage == Stage::Witnessing && Some(table) == own =>
+            {
+                self.lease.stage = Stage::Lost;
+            }
             _ if self.lease.is_over() => {}
             Reply::Acquired(table) if own.is_none() && Some(table) == self.identity.table() => {
                 self.session = Some(Session::new(now, table));
@@ -218,7 +224,7 @@ impl ShardClient {
     /// Queues the actions that are due. Its batches are at least `interval` apart.
     pub(super) fn act(&mut self, now: Duration, interval: Duration) {
         if self.lease.is_over() {
-            return;
+            return self.witness(now);
         }
         self.acquire(now);
         self.take_turns(now);
@@ -294,6 +300,22 @@ impl ShardClient {
         }
     }
 
+    /// Sends one command again and again, whose batch says how far the table had got.
+    fn witness(&mut self, now: Duration) {
+        let is_due = self.lease.stage == Stage::Witnessing && now >= self.acquire_at;
+        let Some(session) = self.session.as_mut().filter(|_| is_due) else { return };
+        if session.waiting_since().is_none() {
+            // No hold has this slot.
+            let close = Command::Close { slot: Slot(Slot::COUNT), was_admitted: false };
+            session.submit(now, close, Purpose::Nothing);
+        }
+        for route in self.links.to_leaders() {
+            let batch = session.oldest(now, self.id, self.clock.latest(now));
+            self.links.send(route.ordinal, Call::Propose(session.table, Proposal::Batch(batch)));
+        }
+        self.acquire_at = now + ACQUIRE_INTERVAL;
+    }
+
     fn keep_lease(&mut self, now: Duration) {
         let Some(number) = self.session.as_ref().map(Session::next_number) else { return };
         if self.answers.has_reports() {
@@ -340,13 +362,14 @@ impl ShardClient {
                 self.events.push(Event::LeaseLost(loss));
             }
             Stage::Leaving | Stage::Releasing => self.lease.stage = Stage::Released,
+            Stage::Witnessing => self.lease.stage = Stage::Lost,
             Stage::Released | Stage::Lost => {}
         }
     }
 
     /// The gateway has been told that it has lost its lease, here or in another shard.
     pub(super) fn stop(&mut self) {
-        self.lease.stage = Stage::Lost;
+        self.lease.stage = if self.is_ready() { Stage::Witnessing } else { Stage::Lost };
         self.events.drop_lease_losses();
     }
 

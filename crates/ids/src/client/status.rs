@@ -29,6 +29,12 @@ impl Client {
         self.shards.iter().all(|it| it.lease.is_over())
     }
 
+    /// Whether it has lost its lease, and some shard has not answered since. Its process should stay, since
+    /// only a gateway can show that shard that it has gone back. That ends with its lease there.
+    pub fn is_witness(&self) -> bool {
+        self.shards.iter().any(|it| it.lease.stage == Stage::Witnessing)
+    }
+
     /// No write to a client may begin at or after this time. None before the first lease.
     pub fn write_until(&self) -> Option<Duration> {
         self.shards.iter().filter_map(|it| it.lease.write_until()).min()

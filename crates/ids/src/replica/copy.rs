@@ -32,6 +32,8 @@ const OWN_PIECE_BYTES: u32 = 256 << 10;
 /// The donor's side: its view for one taker.
 pub(super) struct Giving {
     pub position: Position,
+    /// Those of the entry at that position.
+    pub rules: u32,
     /// How much longer the taker is waited for, unless it says that it is taking this copy.
     pub wait: Duration,
 }

@@ -168,7 +168,7 @@ impl Member {
         let unwanted = wanted.fold(self.applied, u64::min).saturating_sub(SPARE_ENTRIES);
         let log_bytes_max = settings.log_bytes_max + self.table.used_bytes() as usize;
         self.consensus.trim(unwanted, self.applied, log_bytes_max);
-        self.giving.retain(|&taker, Giving { position, wait }| {
+        self.giving.retain(|&taker, Giving { position, wait, .. }| {
             *wait = wait.saturating_sub(time);
             let its = Copying { donor: me, index: position.index };
             // A copy is of no use without the entries that follow it.
@@ -222,13 +222,16 @@ impl Member {
     }
 
     /// The piece that a replica asks for, which may be this one. The first begins a view.
-    pub fn give(&mut self, taker: usize, fetch: Fetch) -> Option<Piece> {
-        if fetch.cursor == Cursor::default() && !self.giving.contains_key(&taker) {
+    /// None while the table follows later rules than the taker has `known`.
+    pub fn give(&mut self, taker: usize, fetch: Fetch, known: u32) -> Option<Piece> {
+        let rules = self.table.rules();
+        if fetch.cursor == Cursor::default() && !self.giving.contains_key(&taker) && rules <= known
+        {
             let position = self.consensus.log().position(self.applied);
-            self.giving.insert(taker, Giving { position, wait: PATIENCE_MIN });
+            self.giving.insert(taker, Giving { position, rules, wait: PATIENCE_MIN });
             self.table.begin_view(taker);
         }
-        let giving = self.giving.get_mut(&taker)?;
+        let giving = self.giving.get_mut(&taker).filter(|it| it.rules <= known)?;
         let piece = piece_of(&mut self.table, taker, giving.position, fetch)?;
         giving.wait = PATIENCE_MIN;
         if piece.next.is_none() {

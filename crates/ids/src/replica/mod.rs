@@ -183,11 +183,7 @@ impl Replica {
         match (*body, &mut self.member, self.stage.floor()) {
             (Body::Hello(hello), ..) => self.handle_hello(now, from, history, hello),
             (Body::Piece(piece), ..) if is_for_me => self.handle_piece(now, from, history, piece),
-            (Body::Fetch(fetch), Some(member), _) if !is_foreign => {
-                if let Some(piece) = member.give(from, fetch) {
-                    self.send(from, Body::Piece(piece));
-                }
-            }
+            (Body::Fetch(fetch), ..) if !is_foreign => self.handle_fetch(from, history, fetch),
             (Body::Raft(message), ..) if !vetting::is_well_formed(&message, from, me) => {}
             (Body::Raft(mut message), Some(member), Some(floor)) if is_fellow => {
                 if member.consensus.has_forgotten(&message) {
@@ -435,8 +431,8 @@ impl Replica {
         let Some(member) = self.member.as_mut().filter(|_| now >= self.propose_at) else {
             return false;
         };
-        let (rules, known_to_all) = (self.peers.common_rules(), self.peers.has_heard_all());
-        self.service.set_rules(rules, known_to_all, &member.table);
+        let known_to_all = self.peers.has_heard_all(|it| self.trust.has_left_out(it, &self.lives));
+        self.service.set_rules(self.peers.common_rules(), known_to_all, &member.table);
         let interval =
             self.service.load.gathering_time().max(member.sync_time() / ENTRIES_PER_SYNC_MAX);
         // A leader with nothing in flight could never commit again.

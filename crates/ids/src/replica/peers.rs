@@ -125,15 +125,20 @@ impl Peers {
         self.awaited().any(|peer| peer.ordinal == taker && peer.hello.copying == Some(copying))
     }
 
-    /// The latest rules that every replica knows. An empty one of an earlier release says hello before
-    /// it copies the table, so it meets no entry that it cannot apply.
+    /// The latest rules that every replica knows. An empty one of an earlier release gets no copy
+    /// until the log has gone back to those, so it meets no entry that it cannot apply.
     pub fn common_rules(&self) -> u32 {
         self.all().map(|it| it.hello.rules).fold(RULES, u32::min)
     }
 
     /// Lately, since a place that is out of reach may have gone back to an earlier release.
-    pub fn has_heard_all(&self) -> bool {
-        1 + self.recent().count() == self.heard.len()
+    pub fn has_heard_all(&self, is_left_out: impl Fn(usize) -> bool) -> bool {
+        (0..self.heard.len()).all(|it| it == self.me || self.hears(it) || is_left_out(it))
+    }
+
+    /// The latest rules that a replica with that history knows. None if its last hello was of another.
+    pub fn rules_of(&self, ordinal: usize, history: Option<History>) -> Option<u32> {
+        self.heard[ordinal].as_ref().filter(|it| it.history == history).map(|it| it.hello.rules)
     }
 
     /// The least that any replica has applied, or will have once its copy is whole. Those that start
@@ -161,8 +166,8 @@ mod tests {
     fn an_old_hello_does_not_vouch_for_the_rules_that_its_place_knows() {
         let mut peers = Peers::new(0, 2);
         peers.hear(1, None, Hello { rules: RULES, ..Hello::default() });
-        assert!(peers.has_heard_all());
+        assert!(peers.has_heard_all(|_| false));
         peers.pass(2 * SILENCE_MAX);
-        assert!(!peers.has_heard_all());
+        assert!(!peers.has_heard_all(|_| false));
     }
 }

@@ -14,6 +14,7 @@ use super::copy::{TableCopy, Taking};
 use super::member::{self, Member};
 use super::messages::{Body, Fetch, History, Piece};
 use crate::disk::{Position, Store, Trust};
+use crate::table::RULES;
 use crate::{Cursor, Table};
 
 /// A table's first snapshot, which has no entry.
@@ -78,7 +79,7 @@ impl Replica {
         let me = self.settings.ordinal;
         match (self.taking.ask(me, &donors), &mut self.member) {
             (Some((donor, fetch)), Some(member)) if donor == me => {
-                if let Some(piece) = member.give(me, fetch) {
+                if let Some(piece) = member.give(me, fetch, RULES) {
                     self.handle_piece(now, me, self.history(), piece);
                 }
                 let leisure = (HASTE.end - self.need(now)) / (HASTE.end - HASTE.start);
@@ -126,6 +127,24 @@ impl Replica {
         let is_due = self.need(now) >= 1.0 + self.settings.ordinal as f64 / 16.0;
         // What it has yet to apply would be written again.
         Vec::from_iter((is_due && !member.has_work()).then_some(self.settings.ordinal))
+    }
+
+    /// Gives a piece, if its taker can read it and apply the entries that follow it.
+    pub(super) fn handle_fetch(&mut self, taker: usize, history: Option<History>, fetch: Fetch) {
+        let (Some(rules), Some(mine)) = (self.peers.rules_of(taker, history), self.history())
+        else {
+            return;
+        };
+        let Some(member) = &mut self.member else { return };
+        // A table that is behind may be from before the rules rose.
+        let is_behind =
+            self.peers.of(mine).any(|(_, it)| it.is_leader && it.applied > member.applied());
+        if rules < RULES && is_behind && fetch.cursor == Cursor::default() {
+            return;
+        }
+        if let Some(piece) = member.give(taker, fetch, rules) {
+            self.send(taker, Body::Piece(piece));
+        }
     }
 
     pub(super) fn handle_piece(

@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::Replica;
 use super::messages::History;
 use super::survey::{Directive, Survey};
-use crate::disk::{Life, Origin, Position, State, Trust};
+use crate::disk::{Life, Lives, Origin, Position, State, Trust};
 
 /// A trust's number ends with so many random bits, after its epoch.
 const RANDOM_BITS: u32 = 23;
@@ -61,6 +61,13 @@ impl Lineage {
 impl Trust {
     fn epoch(self) -> u64 {
         self.number >> RANDOM_BITS
+    }
+
+    /// Whether it went on without that ordinal, which has not been back and can return only by a copy.
+    pub(super) fn has_left_out(self, ordinal: usize, lives: &Lives) -> bool {
+        self != Self::default()
+            && !self.includes(ordinal)
+            && lives[ordinal] == Life::first_of(self.epoch() as u32)
     }
 
     /// Whether a log that ends there has no entry of this history.

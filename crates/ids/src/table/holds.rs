@@ -27,8 +27,9 @@ impl Table {
         let answer = record.and_then(Record::latest);
         let is_retry = answer.is_some_and(|it| Some(it.body) == body);
         // An answer that began in this table had an ID that no earlier one knew. A holder was told of any cancel.
+        let is_holder = record.is_some_and(|it| it.is_held_with_body_by(lease, slot));
         let is_known = answer.is_some_and(|it| !self.doubts(it))
-            || record.is_some_and(|it| it.is_held_with_body_by(lease, slot));
+            || (is_holder && self.head.settings.has_setbacks());
         match (record, body) {
             // No gateway sends either of these.
             _ if slot.0 >= Slot::COUNT || held.is_some_and(|it| Some(it) != place) => Outcome::Full,
@@ -147,12 +148,13 @@ impl Table {
     }
 
     /// The rules have gone back for a replica of 0.2.0, whose copy of the table has neither successors nor forms.
+    /// Each successor takes its ID, as it would have done under those rules.
     pub(super) fn forget_beginnings(&mut self) {
         let held = self.leases.values().flat_map(|it| it.held.iter()).map(|(_, place)| place);
         let held = held.filter(|&it| self.records.at(it).successor.is_some());
         for place in Vec::from_iter(held.chain(self.records.choices())) {
+            self.records.succeed(self.head.now, place);
             self.records.update(self.head.now, place, |record| {
-                record.successor = None;
                 if let Some(beginning) = record.answer.as_mut().and_then(|it| it.beginning.as_mut())
                 {
                     beginning.form = None;

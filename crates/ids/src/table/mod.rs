@@ -152,6 +152,8 @@ impl Table {
         if before.keeps_bills() && !settings.keeps_bills() {
             self.forget_kept_bills();
         }
+        // A copy at 0.2.0 has only the waits.
+        self.head.setback.take_if(|_| !settings.has_setbacks());
         self.head.confirms_cancels_at.get_or_insert(settings.lease);
         self.records.expire(earlier, now, settings);
         self.expire_leases(notices);

@@ -113,7 +113,7 @@ fn when_the_rules_go_back_no_outcome_depends_on_what_an_old_replica_lacks() {
     log.check([(0, 2, open(second, OTHER_BODY), opened(0)), (0, 2, begin(second, 1), WON)]);
     log.settings.rules = 3;
     log.pass(seconds(1));
-    log.check([(0, 2, first(a, 0, &[8]).into(), lost()), (0, 1, open(a, BODY), opened(1))]);
+    log.check([(0, 1, open(a, BODY), Expired), (0, 2, first(a, 0, &[8]).into(), WON)]);
     log.settings.rules = 4;
     log.check([(0, 3, open(third, OTHER_BODY), opened(0)), (0, 3, begin(third, 2), WON)]);
 }

@@ -93,8 +93,68 @@ fn no_replica_takes_the_waits_under_rules_that_lack_them() {
     assert_eq!(fleet.table().status().restrictions, Restrictions::default());
 }
 
+/// A copy at 0.2.0 has the waits, but cannot tell which answers are from before them.
+#[test]
+fn when_the_rules_go_back_no_outcome_depends_on_a_setback() {
+    let mut fleet = Fleet::new(3);
+    let backup = back_up_and_go_on(&mut fleet);
+    fleet.restore(&backup, Settings::with_lease(LEASE));
+    fleet.pass(seconds(2));
+    fleet.start(0);
+    assert_eq!(fleet.open(0, id("kept"), BODY), Err(Error::TableRefusesIds));
+    for rules in [3, 4] {
+        let table = fleet.table().clone();
+        fleet.restore(&table, Settings { rules, ..Settings::with_lease(LEASE) });
+        fleet.start(0);
+        assert_eq!(fleet.open(0, id("kept"), BODY), Ok(1));
+        assert_eq!(fleet.open(0, id("new"), BODY), Err(Error::TableRefusesIds));
+    }
+}
+
+#[test]
+fn a_gateway_that_one_shard_has_stopped_shows_a_later_one_that_it_has_gone_back() {
+    let settings = Settings::with_lease(LEASE);
+    let mut fleet = Fleet::sharded(2, settings);
+    let backups = Vec::from_iter((0..6).map(|it| fleet.replica(it).1.clone()));
+    fleet.pass(seconds(3));
+    (0..).zip(backups).for_each(|(it, table)| *fleet.replica(it) = (Service::new(settings), table));
+    fleet.rejoining = 3..6;
+    fleet.elect(Some(0));
+    assert_eq!(fleet.events_after(0, seconds(20)), [Event::LeaseLost(LeaseLoss::Ended)]);
+    assert!(fleet.client(0).is_witness());
+    fleet.rejoining = 0..0;
+    assert_eq!(fleet.events_after(0, seconds(2)), []);
+    assert!(fleet.replica(3).1.has_gone_back());
+    assert!(!fleet.client(0).is_witness());
+}
+
+#[test]
+fn a_stopped_gateway_waits_only_for_a_silent_shard_and_only_for_its_lease() {
+    for (silent, waits) in [(0..0, false), (3..6, true)] {
+        let mut fleet = Fleet::sharded(2, Settings::with_lease(LEASE));
+        fleet.rejoining = silent;
+        let retire = Order::Retire { lease: lease(1), renewed_at: ms(0) };
+        fleet.replica(0).0.handle_forwarded(Proposal::Order(0, retire));
+        assert_eq!(fleet.events_after(0, ms(200)), [Event::LeaseLost(LeaseLoss::Ended)]);
+        assert_eq!(fleet.client(0).is_witness(), waits);
+        assert_eq!(fleet.events_after(0, LEASE), []);
+        assert!(!fleet.client(0).is_witness() && !fleet.replica(3).1.has_gone_back());
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "a cancelled ID was served")]
+    fn a_restore_beside_a_replica_of_the_earlier_release_is_noticed() {
+        let mut fleet = Fleet::new(3);
+        let backup = back_up_and_go_on(&mut fleet);
+        fleet.restore(&backup, Settings { rules: 3, ..Settings::with_lease(LEASE) });
+        fleet.pass(seconds(2));
+        fleet.start(0);
+        assert!(fleet.open(0, id("cancelled"), BODY).is_err(), "a cancelled ID was served");
+    }
 
     #[test]
     #[should_panic(expected = "a cancelled ID was served")]

@@ -9,6 +9,7 @@ mod judge;
 mod lasting;
 mod mistakes;
 mod rejoining;
+mod releases;
 mod trusts;
 
 use std::collections::BTreeMap;
