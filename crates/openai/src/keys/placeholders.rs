@@ -3,7 +3,7 @@
 
 /// A placeholder is made of these alone, in any case and with any punctuation: `API-Key`, `YOUR_KEY_HERE`.
 const WORDS: &str = "access api auth authorization bearer blank blocked cancelled change \
-    credential credentials deleted disabled empty example expired false fixme here hidden id inactive \
+    credential credentials deleted disabled empty example expired false fixme here id inactive \
     insert key keys me missing my na name nan nil no none null password pending placeholder \
     redacted removed replace revoked secret secrets sk string suspended tba tbd tenant todo token tokens \
     true undefined unknown unset value your";
