@@ -568,3 +568,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Usage log: an idle gateway kept a removed file open, so its disk stayed full](usage-log-idle-gateway-kept-a-full-disk-full.md)
 - [Secrets, certificates and keys: three open bugs in reloading files](what-a-check-of-the-operators-tools-found.md)
 - [Streams that waited for room shut out tenants under their share](waiting-streams-shut-out-modest-tenants.md)
+- [The test of a prefill's slow copy needed a slow machine](slow-copy-test-needed-a-slow-machine.md)

@@ -43,7 +43,7 @@ def of_ten_blocks() -> Stream:
 def test_a_slow_copy_is_made_once_and_its_request_is_served(fleet: Fleet, stage: int) -> None:
     gateway = fleet.gateways[0]
     moved = gateway.metric("baton_streams_moved_total")
-    with slowed(fleet.engines[stage], 3 - 2 * stage):
+    with slowed(fleet.engines[stage], 1):
         stream = of_ten_blocks().read(gateway.api)
     assert (stream.status, stream.error) == (200, "")
     assert stream.first_token_at - stream.sent_at > 9
