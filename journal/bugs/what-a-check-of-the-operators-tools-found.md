@@ -15,5 +15,5 @@
 | 500,000 | 9 ms | 490 to 819 ms |
 | 1,000,000 | 8 ms | 830 to 938 ms |
 
-**Leads that nobody has run.** `baton ids init --discard` for one lost shard also erases the healthy ones. `baton ids trust` gives up a running replica that is only slow to read its disk.
+**Suspected, from reading only.** `baton ids init --discard` for one lost shard also erases the healthy ones. `baton ids trust` gives up a running replica that is only slow to read its disk.
 After a clean stop of a lone `baton up`, late `gateway_lost` lines could bill twice if old logs are left out. A cancel that was dated during a long outage of the table may look new later.

@@ -35,23 +35,24 @@ def slowed(vllm: Vllm, block_seconds: float) -> Iterator[None]:
         seconds.write_text("0")
 
 
-def of_ten_blocks() -> Stream:
-    return Stream(plainly(chat(prose(290, random.Random()), max_tokens=2)))
+def of_blocks(count: int) -> Stream:
+    return Stream(plainly(chat(prose(32 * count - 30, random.Random()), max_tokens=2)))
 
 
 @pytest.mark.parametrize("stage", [0, 1], ids=["prefill", "decode"])
 def test_a_slow_copy_is_made_once_and_its_request_is_served(fleet: Fleet, stage: int) -> None:
     gateway = fleet.gateways[0]
     moved = gateway.metric("baton_streams_moved_total")
+    blocks = [30, 10][stage]
     with slowed(fleet.engines[stage], 1):
-        stream = of_ten_blocks().read(gateway.api)
+        stream = of_blocks(blocks).read(gateway.api)
     assert (stream.status, stream.error) == (200, "")
-    assert stream.first_token_at - stream.sent_at > 9
+    assert stream.first_token_at - stream.sent_at > blocks - 1
     assert gateway.metric("baton_streams_moved_total") == moved
 
 
 def test_other_streams_go_on_during_a_slow_copy(fleet: Fleet) -> None:
-    api, long = fleet.gateways[0].api, of_ten_blocks()
+    api, long = fleet.gateways[0].api, of_blocks(10)
     other = Stream(plainly(chat("Count.", max_tokens=900, min_tokens=900)))
     with ThreadPoolExecutor() as pool:
         pool.submit(other.read, api)
@@ -70,7 +71,7 @@ def test_a_copy_that_stands_still_is_a_hang(fleet: Fleet) -> None:
     gateway = fleet.gateways[0]
     moved = gateway.metric("baton_streams_moved_total")
     with ThreadPoolExecutor() as pool, slowed(fleet.engines[1], 1):
-        pool.submit(of_ten_blocks().read, gateway.api)
+        pool.submit(of_blocks(10).read, gateway.api)
         wait_until(lambda: fleet.engines[1].pages_in_use() >= 10, "its pages had come")
         time.sleep(4)
         assert gateway.metric("baton_streams_moved_total") == moved

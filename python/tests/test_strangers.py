@@ -45,6 +45,7 @@ def test_forged_parameters_harm_no_request(fleet: Fleet, judge: Judge) -> None:
     ]
     forgeries = [{field: value} for field in fields for value in junk]
     forgeries += [signed("baton_agents", [address]) for address in addresses]
+    forgeries += [signed("baton_agents", value) for value in junk]
     forgeries += [signed("baton_agents", [real] * 2), {"baton_salt": "00"}]
     with load(*patient(fleet, 2)) as bystanders:
         answers = at_once(lambda changes: forged(fleet, **changes), forgeries, clients=6)

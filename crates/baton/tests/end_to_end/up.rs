@@ -539,3 +539,18 @@ fn a_gateway_has_its_threads_and_files_before_a_cancel_can_connect() {
     wait_until("its start", || gateway.stderr().contains("started at"));
     assert!(threads >= 9 && files == count("FDSize:"), "{threads} threads and {files} files");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Its engine has not loaded the connector, so it does not watch its keeper.
+    #[test]
+    #[should_panic(expected = "a vLLM outlived its keeper")]
+    fn any_process_that_leaves_its_group_ends_when_its_worker_and_keeper_are_killed() {
+        assert_an_engine_in_its_own_session_ends(|worker, keeper| {
+            signal(worker.pid, Signal::STOP).unwrap();
+            signal(keeper, Signal::KILL).unwrap();
+            worker.pid
+        });
+    }
+}

@@ -180,6 +180,12 @@ mod known_issues {
         assert_short_turns_find_their_decodes(10, 0..64);
     }
 
+    #[test]
+    #[should_panic(expected = "turns missed their decodes")]
+    fn a_short_turn_finds_its_decode_after_every_large_burst() {
+        assert_short_turns_find_their_decodes(5, 4..200);
+    }
+
     /// A restarted worker has an empty cache, and the fleet is sized for turns that find theirs.
     #[test]
     #[should_panic(expected = "turns were refused")]
