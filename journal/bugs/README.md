@@ -538,6 +538,7 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [ID table disk: a torn sector shortened the log, a bad one gave SIGBUS, and a shared volume was counted twice](id-table-disk-torn-and-unreadable-sectors.md)
 - [ID table: a replica panicked on a wrong Raft message, or an entry that it could not apply](id-table-replica-panics-on-raft-message-or-entry.md)
 - [A body's choices came from two sets of weights, or were billed twice or in the wrong class](choices-of-one-body-began-separately.md)
+- [Gateway: duplicates of a list of prompts got a false 503, "The model has changed"](duplicates-of-a-list-were-sent-back-to-the-losing-model.md)
 - [A replay had today's prompt, parsers, model name, tier or limit, and could abort its gateway](replay-used-todays-settings.md)
 - [A list of prompts that was only refused was billed, and used up its tenant's limit](refused-list-of-prompts-was-billed.md)
 - [A refused body erased its ID's kept answer, which then got `expired`](refused-body-erased-a-kept-answer.md)

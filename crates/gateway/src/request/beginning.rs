@@ -35,7 +35,8 @@ impl Request {
             form: Some(chat.form()),
             max_tokens: Some(chat.max_tokens),
         };
-        if answer.sibling.is_none() {
+        // One that has no readers may just have failed to match a sibling.
+        if answer.sibling.is_none() && answer.has_readers() {
             context.siblings.set_beginning(chat, &beginning);
         }
         answer.beginning = Some(Box::new(beginning));
@@ -55,6 +56,16 @@ impl Request {
             && let Some(sibling) = context.siblings.beginning(&self.details.chat)
         {
             self.take_sibling(context, &sibling.clone());
+        }
+    }
+
+    /// Fails if it has nothing committed and cannot match another choice, without waiting for the table to say so.
+    pub(crate) fn yield_to_siblings(&mut self, context: &mut Context) {
+        let chat = &self.details.chat;
+        if self.commits.deliverable() == 0
+            && let Some(sibling) = context.siblings.beginning(chat).cloned()
+        {
+            self.match_or_fail(context, &sibling, chat.terms.choices != Choices::OfList);
         }
     }
 
@@ -88,14 +99,13 @@ impl Request {
         beginning: &Beginning,
         is_of_its_prompt: bool,
     ) -> bool {
-        let &Beginning { class, origin, rendered_at, form, max_tokens, .. } = beginning;
-        let chat = &mut self.details.chat;
-        let has_same_prompt =
-            !is_of_its_prompt || origin.is_none_or(|it| it.prompt == context.prompt_digest(chat));
-        if let Err(error) = check(chat, has_same_prompt, rendered_at, form) {
-            self.fail(context, &error);
+        // Even if this request fails, or its clients would be sent back by a beginning that has lost.
+        context.siblings.set_beginning(&self.details.chat, beginning);
+        if !self.match_or_fail(context, beginning, is_of_its_prompt) {
             return false;
         }
+        let &Beginning { class, origin, max_tokens, .. } = beginning;
+        let chat = &mut self.details.chat;
         if let Some((origin, attachments)) = origin.zip(chat.sampling.attachments.as_mut()) {
             attachments.adapter = origin.adapter;
         }
@@ -103,8 +113,21 @@ impl Request {
             (chat.max_tokens, self.answer.max_tokens) = (max_tokens, max_tokens);
         }
         (self.class, chat.terms.class) = (class, class);
-        context.siblings.set_beginning(chat, beginning);
         true
+    }
+
+    /// Fails the request and returns false, unless its body was parsed as that beginning's was.
+    fn match_or_fail(
+        &mut self,
+        context: &mut Context,
+        &Beginning { origin, rendered_at, form, .. }: &Beginning,
+        is_of_its_prompt: bool,
+    ) -> bool {
+        let chat = &self.details.chat;
+        let has_same_prompt =
+            !is_of_its_prompt || origin.is_none_or(|it| it.prompt == context.prompt_digest(chat));
+        let checked = check(chat, has_same_prompt, rendered_at, form);
+        checked.inspect_err(|error| self.fail(context, error)).is_ok()
     }
 
     /// Whether another connection with its ID and body may read this request's log.

@@ -262,3 +262,34 @@ mod known_issues {
         assert_ne!(resume.ending, Some(Ok(())), "it was parsed in another way");
     }
 }
+
+/// The loser's other choices are still open, as they are while it has other duplicates.
+#[test]
+fn a_body_that_was_parsed_again_to_match_the_winner_is_not_sent_back_to_the_loser() {
+    let ask =
+        |fleet: &mut Fleet, chat: &Chat| [0, 1, 2].map(|it| fleet.ask("g1", &choice_of(chat, it)));
+    let mut fleet = Fleet::repeatable(&["g0", "g1", "p0", "d0", "p1+b", "d1+b", "d2+b"]);
+    let losing = Chat { model: "b".into(), ..chat() };
+    // With this lag, the loser's choices do not all hear from the table at once.
+    fleet.lag_seed = Some(0);
+    // The loser's first token is made, and does not reach the table before the winner's.
+    fleet.stalls_at_a_new_stream = true;
+    let mut losers = Vec::from(ask(&mut fleet, &losing));
+    let run_until = |fleet: &mut Fleet, is_done: &dyn Fn(&Fleet) -> bool| {
+        while !is_done(fleet) {
+            assert!(fleet.now < SETTLED + SECOND, "it hangs");
+            fleet.run(STEP);
+        }
+    };
+    run_until(&mut fleet, &|it| !it.stalled.is_empty());
+    let winner = fleet.ask("g0", &choice_of(&chat(), 0));
+    fleet.read(winner, 1);
+    fleet.stalled.clear();
+    losers.push(fleet.ask("g1", &choice_of(&losing, 3)));
+    run_until(&mut fleet, &|fleet| losers.iter().any(|it| fleet.clients[it].ending.is_some()));
+    let again = ask(&mut fleet, &chat());
+    assert_one_beginning(&mut fleet, &[&[winner], &again[..]].concat());
+    for loser in losers {
+        assert_eq!(began(fleet.read_all(loser)).model, Some(NameDigest::of(baton_model::NAME)));
+    }
+}
