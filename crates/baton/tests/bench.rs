@@ -41,7 +41,7 @@ fn every_kind_of_client_in_a_trace_is_acted_out_over_both_protocols() {
     ];
     let line = |it| format!("{{\"timestamp\":0,\"input_length\":600,\"hash_ids\":[0,1],{it}}}\n");
     fs::write(directory.path().join("trace"), conducts.map(line).concat()).unwrap();
-    fs::write(directory.path().join("keys"), "acme sesame\nother secret\n").unwrap();
+    fs::write(directory.path().join("keys"), "acme sesame\nother mellon\n").unwrap();
 
     let run = "--trace=trace --api-keys=keys --duration=1 --warmup=0 --prefill=1 --decode=1";
     for flags in ["", " --http2", " --sampled"] {
