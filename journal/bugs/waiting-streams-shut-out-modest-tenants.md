@@ -5,7 +5,7 @@
 | How it showed | The cause | The fix |
 |---|---|---|
 | A tenant that had been just over its share, and now had no page, got no token for 25 s, and `busy` for 50 of 50 tiny requests | Its preempted stream never regained its claim, and its gateway refused the tenant for as long as that waited | It takes only free pages for 1.5 s, and then asks like any stream. The gateway refuses the tenant only if a worker says that it is over its share |
-| One stream waited for 48% of a pool, and a bystander's tiny requests got `busy`, up to 40 of 40 | Room was saved for that stream from everyone, with no end | Tenants within their share may have a sixteenth of the pool out of the saved room |
+| One stream waited for 48% of a pool, and a bystander's tiny requests got `busy`, up to 40 of 40 | Room was saved for that stream from everyone, with no end | Tenants within their share may have a sixteenth of the pool out of the saved room, if they can claim no stream's pages |
 | One tenant resumed 80 cold prompts of 40,000 tokens, and another got `busy` for 7 to 48% of its requests | Resumes now wait, and a prefill took 3 s of one tenant's | A tenant that floods a prefill beside another may queue only 300 ms of streams there |
 
 The runs that showed them then had no refusal. A first try at the third used the rule for tenants that are *ahead*, which needs two that flood, and changed nothing.

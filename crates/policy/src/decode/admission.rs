@@ -24,7 +24,7 @@ const PAGE_SLACK: f64 = 1.0 / 128.0;
 const CLAIM_AFTER: Duration = Duration::from_millis(500);
 
 /// A stream may wait for long. So of the room that is saved for it, tenants within an equal share may have one
-/// page of the pool in this many.
+/// page of the pool in this many, if no other stream must give way to them.
 const UNSAVED_ONE_IN: usize = 16;
 
 /// Tenants within an equal share may take a full batch this many streams over its cap.
@@ -156,10 +156,6 @@ impl Waiters {
         }
         let shares = &claims.here;
         let is_owed = claims.is_within_share(account) && !shares.has_one_tenant();
-        let kept = self.pages_saved.saturating_sub(pool.size / UNSAVED_ONE_IN);
-        if is_saving_room && is_owed && kept > 0 && need + kept <= pool.available {
-            return Ok(need);
-        }
         // In small pools one long answer is over an equal share, and would wait for as long as others came.
         let is_only_stream =
             || !is_new && applicant.standing.other_tokens == 0 && !claims.is_crowding(account);
@@ -175,6 +171,11 @@ impl Waiters {
             0.0
         };
         let (claimable, claimable_now) = claims.claimable(engine);
+        let kept = self.pages_saved.saturating_sub(pool.size / UNSAVED_ONE_IN);
+        if is_saving_room && is_owed && claimable == 0 && kept > 0 && need + kept <= pool.available
+        {
+            return Ok(need);
+        }
         let room = if claimable > 0 { (pool.available + claimable) as f64 } else { room };
         if need as f64 + slack <= room {
             let is_claim = is_new && (is_saving_room || need > pool.available);
