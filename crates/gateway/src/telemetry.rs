@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_ids::Commit;
 use baton_runtime::{Histogram, Metrics};
 
 use crate::{ClientId, Code};
 
-/// The start of a stage of an attempt, or its early end.
+/// The start of a stage of an attempt, its early end, or a commit, of which only the first is kept.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Milestone {
     Reserve,
@@ -17,6 +18,7 @@ pub enum Milestone {
     Decode,
     /// The attempt was given up for this reason, and another will follow.
     Moved(&'static str),
+    Committed(Commit),
 }
 
 pub struct SpanEvent {

@@ -24,7 +24,7 @@ pub mod testing;
 use std::time::Duration;
 
 pub use client::{
-    Action, Begun, CancelId, Client, Error, Event, LeaseLoss, LookupId, Opening, RunId,
+    Action, Begun, CancelId, Client, Commit, Error, Event, LeaseLoss, LookupId, Opening, RunId,
 };
 pub use forecasts::Forecasts;
 pub use service::{Output, Service};

@@ -13,7 +13,9 @@ from fleet import Fleet, Host, Kind
 from nodes import TRACED_PERCENT
 
 Line = dict[str, Any]
-STAGES = "render", "reserve", "prefill", "transfer", "decode"
+# What a first token waits for once it is made, while its stream goes on. A commit counts without its replication.
+DELIVERY = "batch", "commit", "replicate", "write"
+STAGES = "render", "route", "reserve", "prefill", "transfer", *DELIVERY, "decode"
 ROLES = "gateway", "prefill", "decode", "nic", "ids"
 
 
@@ -134,6 +136,7 @@ def clients(fleet: Fleet, name: str, end: int) -> None:
         ),
         "the typical first token, ms": lambda it: it["first_token"]["p50_ms"],
         "the slowest 1%, ms": lambda it: it["first_token"]["p99_ms"],
+        "its generator's typical delay in sending, ms": lambda it: it["lateness"]["p50_ms"],
         "not good, %": lambda it: 100 - it["good_percent"],
     }
     for label, figure in figures.items():
@@ -149,7 +152,11 @@ def least_step_ms(workers: list[Machine], traces: list[Line], seconds: int) -> f
 
 
 def requests(name: str, traces: list[Line], step_ms: float) -> None:
-    """Requests that were answered in full, and each stage's mean on each host that ran it."""
+    """Requests that were answered in full, and each stage's mean on each host that ran it.
+
+    Medians do not add up, so it also has the means of the requests with typical first tokens, and with the slowest.
+    What a client's first token takes beyond these is spent in its generator, on its link and in the gateway's socket.
+    """
     outcomes, traces = Counter(it["outcome"] for it in traces), [it for it in traces if it["outcome"] == "ok"]
     traces = [it for it in traces if any(stage == "decode" for stage, _, _ in it["stages"])]
     if not traces:
@@ -159,21 +166,27 @@ def requests(name: str, traces: list[Line], step_ms: float) -> None:
     for trace in traces:
         # A stream keeps stepping while it moves, so all that follows its first token is decoding.
         *before, (_, _, decode) = trace["stages"][: [it[0] for it in trace["stages"]].index("decode") + 1]
+        made = sum(ms for _, ms, _ in before)
+        before += [it for it in trace["stages"] if it[0] in DELIVERY]
         first_token = sum(ms for _, ms, _ in before)
         own = dict.fromkeys(STAGES, 0.0)
-        each_token = (trace["ms"] - first_token) / max(trace["output_tokens"] - 1, 1)
+        each_token = (trace["ms"] - made) / max(trace["output_tokens"] - 1, 1)
         for stage, ms, node in [*before, ("decode", each_token, decode)]:
             own[stage] += ms
             by_host[stage][node.rsplit("-", 2)[0] if node else trace["host"]].append(ms)
         least = trace["output_tokens"] * step_ms
         times.append(own | {"first token": first_token, "whole": trace["ms"], "its steps at the limit": least})
-    head(f"{name}, ms: {dict(outcomes)}", "Mean", "Typical", "Slowest 1%", "Half of hosts", "90%", "Last", "Which")
+    times.sort(key=lambda it: it["first token"])
+    parts = times[len(times) * 2 // 5 : len(times) * 3 // 5 + 1], times[len(times) * 99 // 100 :]
+    columns = "Mean", "Typical", "Slowest 1%", "In a typical first token", "In the slowest 1%"
+    head(f"{name}, ms: {dict(outcomes)}", *columns, "Half of hosts", "90%", "Last", "Which")
     for stage in times[0]:
         each, hosts = [it[stage] for it in times], {host: mean(it) for host, it in by_host[stage].items()}
         of_hosts = [share(hosts.values(), it) for it in (0.5, 0.9, 1)] if hosts else [""] * 3
         last = max(hosts, key=lambda it: hosts[it], default="")
         label = "decode, for each token" if stage == "decode" else stage
-        row(label, mean(each), share(each, 0.5), share(each, 0.99), *of_hosts, last)
+        of_parts = [mean(it[stage] for it in part) for part in parts]
+        row(label, mean(each), share(each, 0.5), share(each, 0.99), *of_parts, *of_hosts, last)
 
 
 def report(fleet: Fleet, begin: int, end: int) -> None:

@@ -17,7 +17,11 @@ def collect(port: int, start_at: int, is_over: Event) -> None:
                 began, ended = (int(span[f"{it}TimeUnixNano"]) / 1e9 - start_at for it in ("start", "end"))
                 said = {it["key"].rpartition(".")[2]: next(iter(it["value"].values())) for it in span["attributes"]}
                 if "parentSpanId" in span:
-                    stages.append([span["name"], round((ended - began) * 1000, 1), said.get("node")])
+                    replication_ms = int(said.get("replication_us", 0)) / 1000
+                    ms = round((ended - began) * 1000 - replication_ms, 2)
+                    stages.append([span["name"], ms, said.get("node")])
+                    if span["name"] == "commit":
+                        stages.append(["replicate", replication_ms, None])
                     continue
                 trace: dict[str, Any] = {it: said[it] for it in ("id", "model", "outcome")}
                 trace |= {it: int(said.get(it, 0)) for it in ("input_tokens", "output_tokens")}

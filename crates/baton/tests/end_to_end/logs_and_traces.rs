@@ -39,8 +39,10 @@ fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
     assert!(root["attributes"].to_string().contains(chat.id()));
     assert!(root["attributes"].to_string().contains("gen_ai.usage.cache_read.input_tokens"));
     let names = Value::from_iter(stages.iter().map(|span| span["name"].clone()));
-    assert!(names.to_string().ends_with(r#""reserve","prefill","transfer","decode"]"#), "{names}");
-    assert_eq!(names[0], "render");
+    let last = r#""reserve","prefill","transfer","decode","batch","commit","write"]"#;
+    assert!(names.to_string().ends_with(last), "{names}");
+    assert_eq!([&names[0], &names[1]], ["render", "route"]);
+    let (stages, first_token) = stages.split_at(stages.len() - 3);
     assert!(time(&stages[0], "startTimeUnixNano") < time(&stages[0], "endTimeUnixNano"));
     let mut now = time(root, "startTimeUnixNano");
     for stage in stages {
@@ -49,6 +51,12 @@ fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
         now = time(stage, "endTimeUnixNano");
     }
     assert_eq!(now, time(root, "endTimeUnixNano"));
+    let mut now = time(root, "startTimeUnixNano");
+    for stage in stages[..stages.len() - 1].iter().chain(first_token) {
+        assert_eq!(now, time(stage, "startTimeUnixNano"), "a first token's way has no gap");
+        now = time(stage, "endTimeUnixNano");
+    }
+    assert!(first_token[1]["attributes"].to_string().contains("baton.replication_us"));
     assert!(!receiver.stdout().contains(&format!("{:032x}", 1)), "that one was not sampled");
 
     let chat = Chat::new(2, ENDLESS).header("traceparent", &parent(3, "01"));

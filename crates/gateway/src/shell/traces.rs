@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
+pub use baton_ids::Commit;
 use tokio::sync::mpsc;
 
 pub use crate::telemetry::{Milestone, SpanEvent};
@@ -25,11 +26,15 @@ pub struct Parent {
 
 pub struct Trace {
     pub parent: Option<Parent>,
-    /// When its body had been read, and how long it then took to become tokens.
+    /// When its body had been read, and when that had become tokens.
     pub began: Duration,
-    pub render_time: Duration,
+    pub rendered_at: Duration,
     pub began_on_the_calendar: SystemTime,
+    /// Those of its attempts.
     pub events: Vec<SpanEvent>,
+    /// When the gateway heard that its first token was committed, and when that was written to its client.
+    pub first_commit: Option<(Duration, Commit)>,
+    pub first_write: Option<Duration>,
 }
 
 pub struct FinishedTrace {
@@ -71,20 +76,20 @@ impl Tracer {
     pub(super) fn begin(
         &self,
         now: Duration,
-        render_time: Duration,
+        (rendered_at, render_time): (Duration, Duration),
         parent: Option<Parent>,
     ) -> Option<Box<Trace>> {
         let by_lot = || rand::random::<f64>() < self.share;
         parent.map_or_else(by_lot, |parent| parent.is_sampled).then(|| {
-            let render_time = render_time.min(now);
-            let (began, began_on_the_calendar) =
-                (now - render_time, SystemTime::now() - render_time);
+            let began = rendered_at.saturating_sub(render_time);
             Box::new(Trace {
                 parent,
                 began,
-                render_time,
-                began_on_the_calendar,
+                rendered_at,
+                began_on_the_calendar: SystemTime::now() - now.saturating_sub(began),
                 events: Vec::new(),
+                first_commit: None,
+                first_write: None,
             })
         })
     }
@@ -116,7 +121,9 @@ impl Outcome {
 
 impl Trace {
     pub(super) fn note(&mut self, event: SpanEvent) {
-        if self.events.len() < EVENTS_MAX {
+        if let Milestone::Committed(commit) = event.milestone {
+            self.first_commit.get_or_insert((event.at, commit));
+        } else if self.events.len() < EVENTS_MAX {
             self.events.push(event);
         }
     }

@@ -52,7 +52,7 @@ use baton_protocol::table::{Beginning, Hint, Id, LeaseId, Lessee, Reply, Shard, 
 use baton_protocol::{BodyDigest, Finish, Logprob, RequestKey, TokenId};
 
 use self::lookups::Lookups;
-pub use self::output::{Action, Begun, CancelId, Error, Event, LeaseLoss, LookupId, RunId};
+pub use self::output::{Action, Begun, CancelId, Commit, Error, Event, LeaseLoss, LookupId, RunId};
 use self::shard::ShardClient;
 
 /// Every `now` must be from a clock that goes on while the process or its machine sleeps. After any

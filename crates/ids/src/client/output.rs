@@ -28,6 +28,15 @@ impl RunId {
     }
 }
 
+/// Where the time of one command went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    /// An append is submitted as its batch leaves.
+    pub submitted_at: Duration,
+    /// From its entry in the leader's log to a majority's syncs. Zero unless the leader has answered.
+    pub replication: Duration,
+}
+
 /// For the shell. Each names a replica by its ordinal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {

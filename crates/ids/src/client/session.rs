@@ -10,6 +10,7 @@ use baton_protocol::table::{Batch, Command, Leader, LeaseId, Outcome, TableId};
 use super::cancel_window::CancelWindow;
 use super::congestion::{Congestion, LATE_AFTER};
 use super::links::Route;
+use super::output::Commit;
 use crate::{WINDOW, table};
 
 const BATCH_COMMANDS_MAX: usize = 1024;
@@ -90,8 +91,9 @@ pub(super) struct Session<T> {
     /// It takes no appends after the start of this, until its end.
     merging: Range<Duration>,
     is_hurried: bool,
-    /// When it last had an outcome.
+    /// When it last had an outcome, and how that was committed.
     pub(super) answered_at: Duration,
+    pub(super) last_commit: Commit,
     /// Since when it has waited without getting any outcome.
     waits_since: Duration,
     detour_at: Option<Duration>,
@@ -118,6 +120,7 @@ impl<T> Session<T> {
             merging: now..now,
             is_hurried: false,
             answered_at: now,
+            last_commit: Commit::default(),
             waits_since: Duration::ZERO,
             detour_at: None,
             copy_at: None,
@@ -349,6 +352,7 @@ impl<T> Session<T> {
             };
             (self.first, self.sent) = (self.first + count as u64, self.sent.saturating_sub(count));
             self.answered_at = now;
+            self.last_commit = Commit { submitted_at, replication: commit_time };
             self.begin_wait(now);
             (self.resend_at, self.resend_after) = (now + RESEND_AFTER_MIN, RESEND_AFTER_MIN);
         }

@@ -8,7 +8,7 @@ use baton_protocol::table::{LeaseId, Restrictions, TableId, TableTime};
 use super::lease::Stage;
 use super::session::{SILENT_AFTER, STUCK_AFTER, Session};
 use super::shard::ShardClient;
-use super::{Client, Error};
+use super::{Client, Commit, Error};
 
 /// A table that leaves a command unanswered for longer is not committing, for whatever cause.
 const COMMIT_TIME_MAX: Duration = Duration::from_millis(100);
@@ -105,6 +105,11 @@ impl Client {
     /// When the ID's shard last answered a command of this gateway's. It renews its lease every second.
     pub fn committed_at(&self, key: RequestKey) -> Duration {
         self.shard(key).session.as_ref().map_or(Duration::ZERO, |it| it.answered_at)
+    }
+
+    /// How that command was committed.
+    pub fn last_commit(&self, key: RequestKey) -> Commit {
+        self.shard(key).session.as_ref().map(|it| it.last_commit).unwrap_or_default()
     }
 
     /// Whether a shard keeps answering late, and its distance is the cause. One that is only busy is as

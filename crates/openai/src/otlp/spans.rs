@@ -1,4 +1,4 @@
-//! A trace as OTLP's JSON: one span for the request, and under it its rendering and each stage of each attempt.
+//! A trace as OTLP's JSON: one span for the request, and under it all that its first token waited for, and each stage of each attempt.
 
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
@@ -42,11 +42,34 @@ pub(super) fn encode(gateway: &str, batch: &[FinishedTrace]) -> String {
 fn spans(finished: &FinishedTrace) -> Vec<Span> {
     let (root, events) = (root(finished), &finished.trace.events);
     let to_span = |(place, event)| stage(finished, &root, event, events.get(place + 1));
-    let Trace { began, render_time, .. } = *finished.trace;
-    let mut spans = vec![child(finished, &root, "render", began..began + render_time)];
+    let Trace { began, rendered_at, .. } = *finished.trace;
+    let routed_at = events.first().map_or(finished.ended, |it| it.at);
+    let mut spans = vec![
+        child(finished, &root, "render", began..rendered_at),
+        child(finished, &root, "route", rendered_at..routed_at),
+    ];
     spans.extend(events.iter().enumerate().filter_map(to_span));
+    spans.extend(first_token(finished, &root).into_iter().flatten());
     spans.push(root);
     spans
+}
+
+/// The first token's way from the gateway to its client, while its decode goes on.
+fn first_token(finished: &FinishedTrace, root: &Span) -> Option<[Span; 3]> {
+    let Trace { ref events, first_commit, first_write, .. } = *finished.trace;
+    let made_at = events.iter().find(|it| it.milestone == Milestone::Decode)?.at;
+    let ((committed_at, commit), written_at) = first_commit.zip(first_write)?;
+    // A resume may have been written what another gateway had committed.
+    let times = [made_at, commit.submitted_at, committed_at, written_at];
+    let replication = number("baton.replication_us", commit.replication.as_micros() as u32);
+    let span = |name, at: usize| child(finished, root, name, times[at]..times[at + 1]);
+    times.is_sorted().then(|| {
+        [
+            span("batch", 0),
+            Span { attributes: vec![replication], ..span("commit", 1) },
+            span("write", 2),
+        ]
+    })
 }
 
 /// Its attributes follow OpenTelemetry's conventions for generative AI.
@@ -102,7 +125,7 @@ fn stage(
         Milestone::Prefill => "prefill",
         Milestone::Transfer => "transfer",
         Milestone::Decode => "decode",
-        Milestone::Moved(_) => return None,
+        Milestone::Moved(_) | Milestone::Committed(_) => return None,
     };
     let status = match next.map(|next| next.milestone) {
         Some(Milestone::Moved(reason)) => Some(json!({"code": FAILED, "message": reason})),
