@@ -570,3 +570,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Secrets, certificates and keys: three open bugs in reloading files](what-a-check-of-the-operators-tools-found.md)
 - [Streams that waited for room shut out tenants under their share](waiting-streams-shut-out-modest-tenants.md)
 - [The test of a prefill's slow copy needed a slow machine](slow-copy-test-needed-a-slow-machine.md)
+- [The load generator miscounted, and balanced as no balancer does](the-load-generators-count-and-balancer.md)

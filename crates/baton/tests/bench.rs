@@ -99,6 +99,23 @@ fn clients_of_a_gateway_that_goes_silent_resume_at_a_spare() {
 }
 
 #[test]
+fn a_request_that_fails_is_logged_with_its_gateway_and_its_error() {
+    let fleet = Fleet::start(BATON.as_ref(), ["--decode=1"]).unwrap();
+    let directory = fleet.state_dir();
+    let line = |tokens| format!(r#"{{"timestamp":0,"input_length":9,"output_length":{tokens}}}"#);
+    fs::write(directory.join("trace"), [5, 300_000].map(line).join("\n")).unwrap();
+    let run = "--state-dir=. --trace=trace --duration=1 --warmup=0 --misses=misses";
+    assert_eq!(bench(directory, run)["failed"]["Error(InvalidRequest)"], 1);
+
+    let log = fs::read_to_string(directory.join("misses")).unwrap();
+    let lines = log.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    let [failed] = Vec::from_iter(lines.filter(|it| it["failed"] == true)).try_into().unwrap();
+    assert!(failed["id"].is_string() && failed["max_tokens"] == 300_000, "{failed}");
+    assert_eq!(failed["tries"][0]["gateway"], fleet.gateways().unwrap()[0].host);
+    assert!(failed["tries"][0]["error"].as_str().unwrap().starts_with("400 "), "{failed}");
+}
+
+#[test]
 fn a_killed_benchmark_takes_its_fleet_with_it() {
     let directory = tempfile::tempdir().unwrap();
     let mut bench = Command::new(BATON)

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     histogram::Histogram,
     record::{ErrorCode, Fate, Outcome, Record},
+    score::is_served,
 };
 
 /// Covers the requests that were due in a window, and the tokens that arrived in it.
@@ -18,7 +19,7 @@ pub struct BatchScore {
     pub never_admitted: u64,
     /// Every try that got `busy`.
     pub refusals: u64,
-    /// Of the whole run, by how they ended.
+    /// Of the whole run, by how the first try that failed ended. No later one made up for it.
     pub failed: BTreeMap<String, u64>,
     pub tokens: u64,
     /// Of the prompts whose first token came in the window.
@@ -31,7 +32,7 @@ pub struct BatchScore {
 impl BatchScore {
     /// Takes a request that has ended. Its tokens were added as they came.
     pub(crate) fn add(&mut self, record: &Record, window: &Range<Duration>) {
-        if let Some(outcome) = record.failure() {
+        if let Some(outcome) = record.failure().filter(|_| !is_served(record)) {
             *self.failed.entry(format!("{outcome:?}")).or_default() += 1;
         }
         if record.first_token().is_some_and(|at| window.contains(&at)) {

@@ -21,6 +21,7 @@ mod clock;
 pub mod fleet;
 pub mod histogram;
 pub mod load;
+pub mod miss_log;
 pub mod plot;
 pub mod record;
 mod recovery;

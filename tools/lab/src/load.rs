@@ -23,6 +23,7 @@ use tokio::{
 use crate::{
     check::Checker,
     client::{Client, Target},
+    miss_log::MissLog,
     record::{Fate, Record},
     score::Score,
     traffic::{Plan, Plans},
@@ -39,6 +40,7 @@ pub struct Load {
     /// Keep this many requests open, whenever their plans say they are due.
     pub concurrency: Option<usize>,
     pub keep_records: bool,
+    pub misses: Option<MissLog>,
 }
 
 /// Everything that the clients saw.
@@ -162,6 +164,9 @@ impl Driver {
             Fate::Busy => progress.busy += 1,
             Fate::Failed(_) => progress.failed += 1,
             _ => {}
+        }
+        if let Some(misses) = &self.load.misses {
+            misses.add(&record, || self.client.request_id(record.id), &self.load.target);
         }
         if self.load.keep_records {
             tally.records.push(record);

@@ -332,6 +332,22 @@ fn a_batch_request_is_scored_apart_and_a_refusal_does_not_hide_its_failure() {
 }
 
 #[test]
+fn in_either_class_a_failed_try_is_counted_apart_if_a_later_one_is_served() {
+    for class in [Class::Interactive, Class::Batch] {
+        let again = || Stage::plain().duplicate(Outcome::Error(ErrorCode::Unavailable));
+        let mut score = Score::new(ms(0)..ms(1000));
+        let counts = |score: &Score| {
+            let failed = score.failed.values().chain(score.batch.failed.values());
+            (failed.sum::<u64>(), score.retried.values().sum::<u64>())
+        };
+        score.add(&Record { class, ..again().tokens(0..20).end(SUCCESS) });
+        assert_eq!(counts(&score), (0, 1), "{class:?}");
+        score.add(&Record { class, ..again().tokens(0..10).end(Outcome::Broken) });
+        assert_eq!(counts(&score), (1, 1), "{class:?}");
+    }
+}
+
+#[test]
 fn a_rate_is_not_served_if_its_long_answers_are_not() {
     let good = Stage::plain().tokens(0..20).end(SUCCESS);
     let busy = Stage::plain().end(Outcome::Error(ErrorCode::Busy));

@@ -85,6 +85,7 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         drain: Duration::ZERO,
         concurrency: None,
         keep_records: false,
+        misses: None,
     };
     let rate = 0.7 * PEAK_RATE * fleet.nodes_of(Role::Decode).unwrap().len() as f64;
     let (is_over, tokens_max) = (Arc::new(AtomicBool::new(false)), sized(50, u32::MAX));

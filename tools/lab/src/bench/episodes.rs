@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::results::Results;
 use crate::{
+    histogram::{Histogram, Percentiles},
     plot::Mark,
     score::{Second, Share, is_too_void},
 };
@@ -15,8 +16,12 @@ pub struct Episode<'a> {
     label: &'a str,
     seconds: [u64; 2],
     good_percent: f64,
-    /// Of the requests that were due in it.
+    /// Of those with prompts over 8,192 tokens.
+    good_long_percent: Option<f64>,
+    /// These five are of the requests that were due in it.
     goodput_per_s: f64,
+    cached_percent: Option<f64>,
+    first_token: Percentiles,
     busy: u64,
     failed: u64,
     /// From its start until requests were 99% good for the rest of it. None if they never were.
@@ -58,14 +63,16 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
         });
         let lasting = if during.is_empty() { &period } else { during };
         let void_seconds = score.seconds(lasting).map(|it| it.void).sum();
+        let percent = |share: fn(&Second) -> Share| seconds().map(share).sum::<Share>().percent();
+        let mut first_token = Histogram::default();
+        seconds().for_each(|it| first_token.merge(&it.first_token));
         Episode {
             label,
             seconds: [period.start.as_secs(), period.end.as_secs()],
-            good_percent: seconds()
-                .map(|it| it.good_by_cause)
-                .sum::<Share>()
-                .percent()
-                .unwrap_or(0.0),
+            good_percent: percent(|it| it.good_by_cause).unwrap_or(0.0),
+            good_long_percent: percent(|it| it.good_long),
+            cached_percent: percent(|it| it.cached),
+            first_token: first_token.percentiles(),
             goodput_per_s: sum(|it| it.good.part) as f64 / seconds().count() as f64,
             busy: sum(|it| it.busy),
             failed: sum(|it| it.failed),

@@ -27,6 +27,7 @@ use crate::{
     clock::sleep_until,
     fleet::{Fleet, await_reclaim},
     load::{Load, Running, Tally},
+    miss_log::MissLog,
     plot::{Curves, Mark},
     score::Share,
     traffic::{Lane, Traffic, ideal_cache_hits},
@@ -108,6 +109,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
     // Whatever can be wrong with the flags is found before a fleet is started.
     let (workload, window) = (&args.traffic.workload, args.traffic.workload.window()?);
     let keys = args.client.keys(traffic.tenants())?;
+    let misses = args.misses.as_deref().map(MissLog::create).transpose()?;
     let mut others = args.fleet.processes()?;
     others.push(Process { role: CLIENT_ROLE.into(), pid: std::process::id() });
 
@@ -155,6 +157,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
         drain: workload.drain,
         concurrency,
         keep_records: false,
+        misses,
     };
     let running = load.start(lanes())?;
     let watched = fleet.as_ref().filter(|_| args.fleet.watch_pools);

@@ -38,6 +38,8 @@ pub struct Report<'a> {
     streaming: u64,
     unfinished: u64,
     failed: &'a BTreeMap<String, u64>,
+    /// Requests that went on after a try had failed, over the whole run. Batch requests count too.
+    retried: &'a BTreeMap<String, u64>,
     /// Streams with a wrong token, over the whole run.
     wrong: u64,
     good_percent: Option<f64>,
@@ -170,6 +172,7 @@ impl<'a> Report<'a> {
             streaming: score.streaming,
             unfinished: score.unfinished,
             failed: &score.failed,
+            retried: &score.retried,
             wrong: checker.wrong(),
             good_percent: score.good.percent(),
             good_long_percent: score.good_long.percent(),
@@ -261,6 +264,7 @@ impl<'a> Report<'a> {
             format!("offered={:.1}/s", self.offered_per_s),
             format!("busy={}", self.busy),
             format!("failed={}", self.failed.values().sum::<u64>()),
+            format!("retried={}", self.retried.values().sum::<u64>()),
         ];
         figures.extend(self.batch.as_ref().map(BatchReport::last_line));
         figures.push(format!("wrong={}", self.wrong));
@@ -326,6 +330,9 @@ impl Report<'_> {
         )?;
         for (outcome, count) in self.failed {
             row("failed", format!("{count}: {outcome}"))?;
+        }
+        for (outcome, count) in self.retried {
+            row("retried", format!("{count}: went on after {outcome}"))?;
         }
         let good = format!(
             "{:.2}%; {:.2}% of prompts over 8,192 tokens; {:.2}% without the busiest tenant",

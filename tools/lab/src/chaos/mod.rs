@@ -200,8 +200,15 @@ fn play(
     };
     let start = Instant::now() + HEAD_START;
     let window = Duration::ZERO..script.duration;
-    let load =
-        Load { target, start, window, drain: script.drain, concurrency: None, keep_records: true };
+    let load = Load {
+        target,
+        start,
+        window,
+        drain: script.drain,
+        concurrency: None,
+        keep_records: true,
+        misses: None,
+    };
     let mut meter = Meter::idle(fleet.processes()?);
     let running = load.start(lanes)?;
 

@@ -54,9 +54,10 @@ impl Balancer {
         let open = |endpoint: &Endpoint, health| {
             Rc::new(Gateway { connections: Connections::new(endpoint.clone(), protocol), health })
         };
+        let all = [gateways, spares].concat();
         let checked = |(index, endpoint)| match zones {
             Some(zones) => {
-                let health: &watch::Receiver<_> = &zones.of(gateways)[index];
+                let health: &watch::Receiver<_> = &zones.of(&all)[index];
                 let gateway = open(endpoint, Some(health.clone()));
                 spawn_local(gateway.clone().follow(health.clone()));
                 gateway
@@ -69,8 +70,7 @@ impl Balancer {
                 gateway
             }
         };
-        let all = gateways.iter().enumerate().map(checked);
-        let all = all.chain(spares.iter().map(|it| open(it, None))).collect();
+        let all = all.iter().enumerate().map(checked).collect();
         Self { gateways: all, spares_from: gateways.len(), turn: turn.into() }
     }
 
@@ -78,18 +78,21 @@ impl Balancer {
         &self.gateways[gateway]
     }
 
-    /// Round robin.
+    /// Round robin, among those that are up. If none is, it is among the spares, or else among all.
     pub fn next(&self) -> usize {
         let turn = self.turn.replace(self.turn.get() + 1);
-        let mut turns = turn..turn + self.spares_from;
-        if let Some(turn) = turns.find(|turn| self.is_up(turn % self.spares_from)) {
-            self.turn.set(turn + 1);
-            return turn % self.spares_from;
+        let mut chosen = 0;
+        for tier in [0..self.spares_from, self.spares_from..self.gateways.len()] {
+            let at = |turn| tier.start + turn % tier.len();
+            if let Some(turn) = (turn..turn + tier.len()).find(|&turn| self.is_up(at(turn))) {
+                self.turn.set(turn + 1);
+                return at(turn);
+            }
+            if !tier.is_empty() {
+                chosen = at(turn);
+            }
         }
-        match self.gateways.len() - self.spares_from {
-            0 => turn % self.spares_from,
-            spares => self.spares_from + turn % spares,
-        }
+        chosen
     }
 
     /// A spare is called only while all the others are down.
@@ -132,5 +135,45 @@ impl Gateway {
             health.send_if_modified(|health| std::mem::replace(health, found) != found);
             sleep(HEALTH_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::TcpListener,
+        thread,
+        time::Duration,
+    };
+
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    /// A gateway whose every answer has that status.
+    fn gateway(status: u16) -> Endpoint {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                _ = stream.read(&mut [0; 1024]);
+                _ = write!(stream, "HTTP/1.0 {status} -\r\n\r\n");
+            }
+        });
+        endpoint
+    }
+
+    #[tokio::test]
+    async fn a_spare_that_fails_its_health_check_is_not_called() {
+        let (spares, zones) = ([503, 200, 503].map(gateway).into(), Some(ZoneHealth::default()));
+        let failover = Failover { spares, zones, ..Failover::default() };
+        let settle = async {
+            let balancer = Balancer::new(&[gateway(503)], &failover, Protocol::Http1, 0);
+            while [(); 3].map(|()| balancer.next()) != [2; 3] {
+                sleep(HEALTH_INTERVAL).await;
+            }
+        };
+        LocalSet::new().run_until(timeout(Duration::from_secs(30), settle)).await.unwrap();
     }
 }

@@ -77,7 +77,7 @@ impl Call<'_> {
             let outcome = tokio::select! {
                 biased;
                 outcome = self.stream(gateway, headers, body, &reader) => outcome,
-                Err(error) = client.gateways.get(gateway).until_down::<()>() => client.broken(error),
+                Err(error) = client.gateways.get(gateway).until_down::<()>() => self.broken(&reader, &error),
             };
             self.recorder.borrow_mut().end(id, client.now(), outcome);
             let retries_busy = client.target.failover.retries_busy;
@@ -162,7 +162,7 @@ impl Call<'_> {
         let response = connections.send(Method::POST, CHAT, headers, body);
         let (head, mut body) = match Box::pin(response).await {
             Ok(response) => response,
-            Err(error) => return self.client.broken(error),
+            Err(error) => return self.broken(reader, &error),
         };
         if head.is_unlogged {
             reader.borrow_mut().note_unlogged();
@@ -172,7 +172,7 @@ impl Call<'_> {
                 reader.borrow_mut().note_accepted(self.client.now());
                 self.read(&mut body, reader).await
             }
-            _ => refusal(head.status, &body.whole().await),
+            _ => refusal(head.status, &body.whole().await, reader),
         };
         if matches!(outcome, Outcome::Finished(_) | Outcome::Error(_)) {
             connections.give_back(body);
@@ -189,9 +189,15 @@ impl Call<'_> {
                 }
                 Ok(Some(Stop::End(outcome))) => return outcome,
                 Ok(None) => return ending().unwrap_or(Outcome::Malformed),
-                Err(error) => return ending().unwrap_or_else(|| self.client.broken(error)),
+                Err(error) => return ending().unwrap_or_else(|| self.broken(reader, &error)),
             }
         }
+    }
+
+    fn broken(&self, reader: &RefCell<Reader>, error: &anyhow::Error) -> Outcome {
+        self.client.count_broken(error);
+        reader.borrow_mut().note_error(format!("{error:#}"));
+        Outcome::Broken
     }
 
     async fn cancel(&self) {
@@ -213,13 +219,15 @@ impl Call<'_> {
                 body.whole().await;
                 called.connections.give_back(body);
             }
-            Err(error) => _ = self.client.broken(error),
+            Err(error) => self.client.count_broken(&error),
         }
     }
 }
 
-fn refusal(status: StatusCode, body: &[u8]) -> Outcome {
+fn refusal(status: StatusCode, body: &[u8], reader: &RefCell<Reader>) -> Outcome {
     let body: Value = serde_json::from_slice(body).unwrap_or_default();
+    let message = body["error"]["message"].as_str().unwrap_or_default();
+    reader.borrow_mut().note_error(format!("{status}: {message}"));
     Outcome::Error(match error_code(&body["error"]) {
         ErrorCode::Other if status == StatusCode::TOO_MANY_REQUESTS => ErrorCode::Busy,
         code => code,

@@ -20,9 +20,14 @@ const EVENT_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Debug, PartialEq)]
 pub enum Event<'a> {
-    Delta { text: Cow<'a, [u8]>, finish: Option<Finish>, cached_tokens: Option<u32> },
+    Delta {
+        text: Cow<'a, [u8]>,
+        finish: Option<Finish>,
+        cached_tokens: Option<u32>,
+    },
     Done,
-    Error(ErrorCode),
+    /// With its message.
+    Error(ErrorCode, String),
     Malformed,
 }
 
@@ -167,7 +172,7 @@ impl Template {
             Event::Delta { text, finish, cached_tokens } => {
                 Event::Delta { text: text.into_owned().into(), finish, cached_tokens }
             }
-            Event::Error(code) => Event::Error(code),
+            Event::Error(code, message) => Event::Error(code, message),
             Event::Done | Event::Malformed => Event::Malformed,
         }
     }
@@ -177,7 +182,8 @@ impl Template {
             return Event::Malformed;
         };
         if let Some(error) = error {
-            return Event::Error(error_code(&error));
+            let message = error["message"].as_str().unwrap_or_default();
+            return Event::Error(error_code(&error), message.into());
         }
         let choice = choices.into_iter().next();
         let finish = choice.as_ref().and_then(|choice| choice.finish_reason);
@@ -228,7 +234,7 @@ mod tests {
                 ["a ", "b ", "c ", "d "].map(|it| delta(it, None, None)).into_iter().chain([
                     delta("e ", Some(Finish::Stop), None),
                     delta("", None, Some(16)),
-                    Event::Error(ErrorCode::Timeout),
+                    Event::Error(ErrorCode::Timeout, String::new()),
                     Event::Done,
                 ]);
             let mut events = Events::default();

@@ -23,9 +23,9 @@ pub use connections::Protocol;
 pub use zone_health::{HEALTH_INTERVAL, HEALTH_TIMEOUT, ZoneHealth};
 
 use crate::{
-    record::{Outcome, Record, Recorder},
+    record::{Record, Recorder},
     score::Score,
-    traffic::Plan,
+    traffic::{Plan, PlanId},
 };
 use balancer::Balancer;
 use call::Call;
@@ -73,9 +73,14 @@ impl Check {
 }
 
 impl Target {
-    /// The machine of each gateway, and then of each spare.
+    /// Each gateway, and then each spare.
+    pub fn endpoints(&self) -> impl Iterator<Item = &Endpoint> {
+        self.gateways.iter().chain(&self.failover.spares)
+    }
+
+    /// The machine of each of those.
     pub fn machines(&self) -> Vec<IpAddr> {
-        self.gateways.iter().chain(&self.failover.spares).map(|it| it.address.ip()).collect()
+        self.endpoints().map(|it| it.address.ip()).collect()
     }
 }
 
@@ -107,13 +112,17 @@ impl Client {
         self.start.elapsed()
     }
 
+    pub fn request_id(&self, plan: PlanId) -> String {
+        format!("{:x}-{:x}", self.name, plan.0)
+    }
+
     /// Sends the request now, and follows it to its end or until `give_up`.
     pub async fn call(&self, plan: Plan, give_up: Duration) -> Record {
         let (id, tenant, class, conduct) = (plan.id, plan.tenant, plan.class, plan.conduct);
         let (body, recorder) = self.prepare(plan);
         let call = Call {
             client: self,
-            request_id: format!("{:x}-{:x}", self.name, id.0),
+            request_id: self.request_id(id),
             key: &self.target.keys[tenant.0 as usize % self.target.keys.len()],
             class,
             conduct,
@@ -145,11 +154,10 @@ impl Client {
         (body.into(), Rc::new(recorder.into()))
     }
 
-    fn broken(&self, error: anyhow::Error) -> Outcome {
+    fn count_broken(&self, error: &anyhow::Error) {
         let (mut errors, error) = (self.errors.borrow_mut(), format!("{error:#}"));
         if errors.len() < ERROR_KINDS_MAX || errors.contains_key(&error) {
             *errors.entry(error).or_default() += 1;
         }
-        Outcome::Broken
     }
 }

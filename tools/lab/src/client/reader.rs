@@ -64,6 +64,10 @@ impl Reader {
         self.answer.recorder.borrow_mut().unlogged(self.answer.id);
     }
 
+    pub fn note_error(&mut self, error: String) {
+        self.answer.recorder.borrow_mut().explain(self.answer.id, error);
+    }
+
     /// What `[DONE]` or an error event said, if one has come.
     pub fn ending(&self) -> Option<Outcome> {
         self.answer.ending
@@ -94,7 +98,10 @@ impl Answer {
                 }
             }
             (Event::Done, Some(finish)) => self.ending = Some(Outcome::Finished(finish)),
-            (Event::Error(code), None) => self.ending = Some(Outcome::Error(code)),
+            (Event::Error(code, message), None) => {
+                self.recorder.borrow_mut().explain(self.id, format!("200 OK: {message}"));
+                self.ending = Some(Outcome::Error(code));
+            }
             _ => return ControlFlow::Break(Outcome::Malformed),
         }
         ControlFlow::Continue(())

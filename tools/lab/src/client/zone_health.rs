@@ -4,6 +4,7 @@
 //! streams resume, and would then take every gateway for dead, and hang up on them all.
 
 use std::{
+    io::{self, ErrorKind},
     net::SocketAddr,
     sync::{Arc, OnceLock},
     thread::{self, sleep},
@@ -48,14 +49,20 @@ impl ZoneHealth {
     }
 }
 
+/// A closed port is no silence. Its gateway has yet to start, or has closed its connections itself, or
+/// has drained and is sending its last bytes. `deploy/haproxy.cfg` has the same rule.
+fn is_refused(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+}
+
 fn keep_checking(gateway: SocketAddr, health: &watch::Sender<Health>, ejections: &Semaphore) {
     let mut ejection = None;
     while !health.is_closed() {
         let check = Exchange::begin(gateway, "GET /health/zone", &[], "", HEALTH_TIMEOUT);
         let status = check.and_then(Exchange::finish).map(|(status, _)| status);
-        ejection = match status {
-            Ok(_) => None,
-            Err(_) => ejection.or_else(|| ejections.try_acquire().ok()),
+        ejection = match &status {
+            Err(error) if !is_refused(error) => ejection.or_else(|| ejections.try_acquire().ok()),
+            _ => None,
         };
         let found = match status {
             Ok(200) => Health::Up,
@@ -64,5 +71,27 @@ fn keep_checking(gateway: SocketAddr, health: &watch::Sender<Health>, ejections:
         };
         health.send_if_modified(|health| std::mem::replace(health, found) != found);
         sleep(HEALTH_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_closed_port_keeps_its_streams_and_uses_no_ejection() {
+        let closed = TcpSocket::new_v4().unwrap();
+        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let gateways = [closed.local_addr(), silent.local_addr()]
+            .map(|it| format!("http://{}", it.unwrap()).parse().unwrap());
+        let checks = ZoneHealth::default();
+        for (health, expected) in checks.of(&gateways).iter().zip([Health::Unready, Health::Down]) {
+            assert_eq!(*health.clone().wait_for(|&it| it != Health::Up).await.unwrap(), expected);
+        }
     }
 }

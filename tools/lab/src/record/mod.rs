@@ -60,6 +60,9 @@ pub struct Connection {
     pub flaw: Option<Flaw>,
     pub ended: Duration,
     pub outcome: Outcome,
+    /// What the gateway or the socket said, if it ended in an error.
+    #[serde(default)]
+    pub error: Option<String>,
 }
 
 /// A wait between two tokens.

@@ -141,6 +141,10 @@ impl Recorder {
         self.connections[id.0].0.is_unlogged = true;
     }
 
+    pub fn explain(&mut self, id: ConnectionId, error: String) {
+        self.connections[id.0].0.error = Some(error);
+    }
+
     /// One event's content, which is not empty: whole words, each with its space.
     pub fn text(&mut self, id: ConnectionId, now: Duration, text: &[u8]) -> Arrival {
         let (connection, expected) = &mut self.connections[id.0];

@@ -31,6 +31,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE", global = true)]
     pub(super) out: Option<PathBuf>,
 
+    /// Write a line of JSON for each request that fails or is not good, with its ID and every try.
+    #[arg(long, value_name = "FILE")]
+    pub(super) misses: Option<PathBuf>,
+
     /// Draw the run's timeline, as SVG.
     #[arg(long, value_name = "FILE", global = true)]
     pub(super) plot: Option<PathBuf>,
