@@ -1,29 +1,32 @@
 """One host's part in a run of a large fleet. tools/scale/README.md shows a whole run."""
 
 import argparse
+import fcntl
+import json
+import os
 import resource
-import signal
-import subprocess
 import sys
 import time
 from pathlib import Path
-from threading import Event, Thread
+from threading import Thread
+from typing import TextIO
 
+import results
+import rows
 import samples
 import times
 import traces
 from clients import Clients
 from fleet import Fleet, Kind
 from nodes import TRACES_PORT, Nodes
-from runs import RUNS
+from runs import RUNS, Step
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fleet", type=Path, help="a TOML file, like example.toml")
     verbs = parser.add_subparsers(dest="verb", required=True)
-    verbs.add_parser("up", help="start this host's nodes").add_argument("host")
-    verbs.add_parser("found", help="found the ID table, once its replicas run").add_argument("host")
+    verbs.add_parser("up", help="start this host's nodes, and wait until they serve").add_argument("host")
     verbs.add_parser("down", help="kill this host's nodes").add_argument("host")
     run = verbs.add_parser("run", help="send this host's load, and inject its faults")
     run.add_argument("host")
@@ -34,52 +37,57 @@ def arguments() -> argparse.Namespace:
     run.add_argument("--duration", type=int, help="end early, after so many seconds")
     run.add_argument("--drain", type=int, help="the seconds that open streams then have. Default: the run's own")
     run.add_argument("--zone", help="the zone that is lost. Default: the first")
-    report = verbs.add_parser("report", help="merge every host's chat.bench, or every agents.bench")
-    report.add_argument("run", choices=RUNS)
-    report.add_argument("merged", nargs=argparse.REMAINDER, help="the files, and flags of `baton bench merge`")
-    spent = verbs.add_parser("times", help="say where the time went, from a folder here for each host")
-    spent.add_argument("scored", type=int, nargs=2, metavar="SECOND", help="when scoring began, and sending ended")
+    verbs.add_parser("report", help="score a run, from a folder here for each host").add_argument("run", choices=RUNS)
+    spent = verbs.add_parser("times", help="say where the time went, from those folders")
+    spent.add_argument("scored", type=int, nargs=2, metavar="SECOND", help="the begin and end of a time with no fault")
     return parser.parse_args()
 
 
+def take_step(step: Step, at: float, start_at: int, file: TextIO) -> None:
+    time.sleep(max(0, start_at + at - time.time()))
+    found = step() or {}
+    file.write(json.dumps({"at": round(at, 1), "until": round(time.time() - start_at, 1), **found}) + "\n")
+
+
 def take_part(nodes: Nodes, args: argparse.Namespace) -> int:
-    run, host = RUNS[args.run], nodes.host
+    run, fleet, host = RUNS[args.run], nodes.fleet, nodes.host
     duration, drain = args.duration or run.duration, args.drain or run.drain
-    clients = Clients(nodes, args.seed, args.start_at, args.skip, drain, calls_next_release=args.run == "every-day")
+    # `baton bench` and `baton fault` trust a list of nodes only while its folder is locked.
+    fcntl.flock(os.open(".", os.O_RDONLY), fcntl.LOCK_EX)
+    clients = Clients(fleet, host, args.seed, args.start_at, args.skip, drain)
     generators = []
-    if host.kind not in (Kind.ETCD, Kind.TABLE):
+    if host.kind is not Kind.ETCD:
         more = run.chat_flags + (clients.as_much_chat_again(*run.doubled) if run.doubled else [])
         generators.append(clients.chat(duration, min(run.chat_warmup, duration * 2 // 3), more))
-    if host.has_clients and nodes.fleet.trace_copies:
+    if host.kind is Kind.CLIENTS:
         generators.append(clients.agents("agents", 0, duration, min(run.agents_warmup, duration * 2 // 3)))
         if run.doubled:
             generators.append(clients.agents("more-agents", *run.doubled, warmup=0))
-    is_over = Event()
-    # A run that is cut short keeps its samples and traces.
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    Thread(target=samples.record, args=(nodes, [it.pid for it in generators], args.start_at, is_over)).start()
-    if host.has_gateways:
-        Thread(target=traces.collect, args=(host.port(TRACES_PORT), args.start_at, is_over)).start()
-    try:
-        steps = sorted(run.steps(nodes, args.zone or nodes.fleet.zones[0]), key=lambda it: it[0])
-        for at, step in (it for it in steps if it[0] < duration):
-            time.sleep(max(0, args.start_at + at - time.time()))
-            step()
-            print(f"{step.__name__} from {at:.0f} s to {time.time() - args.start_at:.0f} s", flush=True)
+    Thread(target=samples.record, args=(nodes, [it.pid for it in generators], args.start_at), daemon=True).start()
+    if host.kind is Kind.GATEWAYS:
+        Thread(target=traces.collect, args=((host.bound, TRACES_PORT), args.start_at), daemon=True).start()
+    with open("steps.jsonl", "w", buffering=1) as file:
+        for at, step in run.steps(nodes, args.zone or fleet.zones[0]):
+            if at < duration:
+                Thread(target=take_step, args=(step, at, args.start_at, file), daemon=True).start()
         # The last samples show the pools once the clients have gone.
         time.sleep(max(0, args.start_at + duration + drain + 6 - time.time()))
-        failed = [generator.wait() for generator in generators]
-        return int(any(failed))
-    finally:
-        is_over.set()
+        return int(any([generator.wait() for generator in generators]))
+
+
+def report(fleet: Fleet, name: str) -> None:
+    run, clients = RUNS[name], fleet.of_kind(Kind.CLIENTS)
+    rows.report(fleet, run)
+    for load, hosts in ("chat", clients + fleet.of_kind(Kind.WORKERS, Kind.GATEWAYS, Kind.TABLE)), ("agents", clients):
+        print(f"\n## All of the {load}\n\n```\n{results.merge(fleet, hosts, load, run.marks, f'--plot={load}.svg')}```")
 
 
 def main() -> int:
     args = arguments()
     fleet = Fleet.read(args.fleet)
     if args.verb == "report":
-        marks = [f"--mark={mark}" for mark in RUNS[args.run].marks]
-        return subprocess.run([fleet.program, "bench", "merge", *marks, *args.merged], check=False).returncode
+        report(fleet, args.run)
+        return 0
     if args.verb == "times":
         times.report(fleet, *args.scored)
         return 0
@@ -88,7 +96,7 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     if args.verb == "run":
         return take_part(nodes, args)
-    {"up": nodes.up, "found": nodes.found_table, "down": nodes.down}[args.verb]()
+    {"up": nodes.up, "down": nodes.down}[args.verb]()
     return 0
 
 

@@ -3,67 +3,58 @@
 import subprocess
 from dataclasses import dataclass
 
-from fleet import Host, Kind
-from nodes import CONTROL_PORT, Nodes, first_gateway_port, joined
+from fleet import Fleet, Host, Kind
+from nodes import CONTROL_PORT, gateway_port, joined
 
-SPARE_HOSTS = 8
+# Each host of clients calls so many hosts of gateways, two in each zone. More would cost both ends packets.
+HOSTS_CALLED = 6
 
 
 @dataclass(frozen=True)
 class Clients:
-    nodes: Nodes
+    fleet: Fleet
+    host: Host
     seed: int
     start_at: int
     # How much of the agents' trace earlier runs have sent, so that its conversations go on. Chat is new in each.
     skip: int
     drain: int
-    calls_next_release: bool
 
     def chat(self, duration: int, warmup: int, more: list[str]) -> subprocess.Popen[bytes]:
         """On a host with no clients, this only measures its nodes."""
-        fleet, host = self.nodes.fleet, self.nodes.host
+        fleet = self.fleet
         flags = [f"--duration={duration}", f"--warmup={warmup}", f"--start-at={self.start_at}"]
         flags += [f"--seed={self.seed + self.skip}"]
         flags += [f"--model-shares={joined(fleet.model_shares)}", *(f"--model={it}" for it in fleet.models)]
-        if host.kind is not Kind.CLIENTS:
-            flags += [f"--state-dir={self.nodes.state_dir}", "--watch-pools"]
-        if not host.has_clients:
-            return self.generate("chat", [*flags, "--rate=0"])
+        if self.host.kind is not Kind.CLIENTS:
+            return self.generate("chat", [*flags, "--state-dir=.", "--watch-pools", "--rate=0"])
         flags += [f"--rate={fleet.chat_rate}", f"--batch=peak:{fleet.batch_rate}", "--threads=3"]
         return self.generate("chat", [*flags, *more])
 
     def as_much_chat_again(self, begin: int, end: int) -> list[str]:
-        shares = self.nodes.fleet.model_shares
+        shares = self.fleet.model_shares
         return [f"--extra={begin}..{end}=peak:{share / sum(shares)}@{model}" for model, share in enumerate(shares)]
 
     def agents(self, name: str, begin: int, end: int, warmup: int) -> subprocess.Popen[bytes]:
-        fleet = self.nodes.fleet
         flags = [f"--duration={end - begin}", f"--warmup={warmup}", f"--start-at={self.start_at + begin}"]
-        flags += [f"--trace={fleet.trace}", f"--copies={fleet.trace_copies}", f"--skip={self.skip + begin}"]
+        flags += [f"--trace={self.fleet.trace}", f"--copies={self.fleet.trace_copies}", f"--skip={self.skip + begin}"]
         return self.generate(name, [*flags, f"--seed={self.seed}", "--end-early", "--threads=2"])
 
     def generate(self, name: str, flags: list[str]) -> subprocess.Popen[bytes]:
-        fleet, host = self.nodes.fleet, self.nodes.host
-        senders = fleet.of_kind(Kind.EDGE, Kind.CLIENTS)
-        shard = senders.index(host) if host.has_clients else 0
+        senders = self.fleet.of_kind(Kind.CLIENTS)
+        shard = senders.index(self.host) if self.host in senders else 0
         flags += [f"--shard={shard}/{len(senders)}", f"--drain={self.drain}", f"--out={name}.bench"]
-        flags += [it for it in fleet.up_flags if it == "--sampled"]
-        if host.has_clients:
+        flags += [it for it in self.fleet.worker_flags if it == "--sampled"]
+        if self.host in senders:
             flags += ["--http2", "--streams-per-connection=2000", f"--control-port={CONTROL_PORT}"]
-            flags += ["--reconnect", "--avoid-lost-zones", *self.gateways(shard)]
+            flags += ["--avoid-lost-zones", f"--url={joined(self.urls(shard, len(senders)))}"]
+            flags += [f"--misses={name}-misses.jsonl"]
         with open(f"{name}.txt", "wb") as report:
-            return subprocess.Popen([fleet.program, "bench", *flags], stdout=report, stderr=report)
+            return subprocess.Popen([self.fleet.program, "bench", *flags], stdout=report, stderr=report)
 
-    def gateways(self, shard: int) -> list[str]:
-        """Clients call their own gateways, and those of a few hosts in other zones while none of them is up."""
-        fleet, host, is_upgraded = self.nodes.fleet, self.nodes.host, self.nodes.is_upgraded
-        own = [host] if host.has_gateways else fleet.of_kind(Kind.GATEWAYS)
-        urls = self.urls(own, is_upgraded) + (self.urls(own, True) if self.calls_next_release else [])
-        others = [it for it in fleet.of_kind(Kind.EDGE) if it.zone != host.zone]
-        first = shard // len(fleet.zones) * SPARE_HOSTS % len(others)
-        spares = (others[first:] + others[:first])[:SPARE_HOSTS]
-        return [f"--url={joined(urls)}", f"--spare-url={joined(self.urls(spares, is_upgraded))}"]
-
-    def urls(self, hosts: list[Host], is_upgraded: bool) -> list[str]:
-        places = range(self.nodes.fleet.gateways)
-        return [f"http://{host.name}:{first_gateway_port(host, is_upgraded) + it}" for host in hosts for it in places]
+    def urls(self, shard: int, shards: int) -> list[str]:
+        """Both of each gateway's ports. Only one that passes its health check is called."""
+        hosts = self.fleet.of_kind(Kind.GATEWAYS)
+        first = shard * len(hosts) // shards
+        ports = [gateway_port(place, upgrades) for upgrades in (0, 1) for place in range(self.fleet.gateways)]
+        return [f"http://{it.name}:{port}" for port in ports for it in (hosts[first:] + hosts[:first])[:HOSTS_CALLED]]

@@ -14,9 +14,8 @@ class Kind(Enum):
     ETCD = "etcd"
     TABLE = "table"  # Replicas of the ID table.
     WORKERS = "workers"
-    EDGE = "edge"  # Gateways, and the clients that call them.
-    GATEWAYS = "gateways"  # Gateways alone, so that they can be cut off from their clients.
-    CLIENTS = "clients"  # The clients of those.
+    GATEWAYS = "gateways"
+    CLIENTS = "clients"  # Load generators.
 
 
 @dataclass(frozen=True)
@@ -26,16 +25,9 @@ class Host:
     kind: Kind
 
     @property
-    def has_gateways(self) -> bool:
-        return self.kind in (Kind.EDGE, Kind.GATEWAYS)
-
-    @property
-    def has_clients(self) -> bool:
-        return self.kind in (Kind.EDGE, Kind.CLIENTS)
-
-    def port(self, usual: int) -> int:
-        """A rehearsal's hosts are 127.0.0.1, 127.0.0.2 and so on, and share one machine's ports."""
-        return usual + 20 * int(self.name.rpartition(".")[2]) if self.name.startswith("127.") else usual
+    def bound(self) -> str:
+        """The address that it listens on. A rehearsal's hosts share one machine, and each has one of loopback's."""
+        return self.name if self.name.startswith("127.") else "0.0.0.0"
 
 
 @dataclass(frozen=True)
@@ -47,7 +39,7 @@ class Fleet:
     gateways: int
     prefill: list[int]
     decode: list[int]
-    up_flags: list[str]
+    worker_flags: list[str]
     chat_rate: float
     model_shares: list[float]
     batch_rate: float
@@ -65,6 +57,7 @@ class Fleet:
             for kind, names in kinds.items()
             for name in names
         ]
+        hosts += [Host(name, "", Kind.CLIENTS) for name in settings.pop("clients")]
         return Fleet(hosts=hosts, **settings)
 
     def host(self, name: str) -> Host:
@@ -83,7 +76,7 @@ class Fleet:
         """Each replica's host and port, in the order of their ordinals. Its admin port is the next."""
         hosts, count = self.of_kind(Kind.TABLE), self.shards * REPLICAS_PER_SHARD
         dealt = [(hosts[it % len(hosts)], it // len(hosts)) for it in range(count)]
-        return [(host, host.port(TABLE_PORT + 2 * place)) for host, place in dealt]
+        return [(host, TABLE_PORT + 2 * place) for host, place in dealt]
 
     def workers_of(self, host: Host) -> tuple[list[int], list[int]]:
         """How many prefill and decode workers of each model it has. They are dealt to the hosts in turn."""
@@ -94,7 +87,7 @@ class Fleet:
 
     @property
     def zones(self) -> list[str]:
-        return list(dict.fromkeys(host.zone for host in self.hosts))
+        return list(dict.fromkeys(host.zone for host in self.hosts if host.zone))
 
     @property
     def models(self) -> list[str]:

@@ -5,12 +5,15 @@ import signal
 import subprocess
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from fleet import REPLICAS_PER_SHARD, Kind
-from nodes import Nodes
+from nodes import Nodes, send
 
-Steps = Iterator[tuple[float, Callable[[], object]]]
+# What a step returns is kept for the report. Each has a thread, so a slow one delays no other.
+Step = Callable[[], dict[str, object] | None]
+Steps = Iterator[tuple[float, Step]]
 
 HALF_SPEED = Path(__file__).resolve().parent.parent / "half-speed.py"
 
@@ -23,6 +26,8 @@ class Run:
     duration: int
     steps: Callable[[Nodes, str], Steps]
     marks: list[str] = field(default_factory=list)
+    # Finer marks, for a table of their own.
+    rows: list[str] = field(default_factory=list)
     chat_warmup: int = 30
     agents_warmup: int = 30
     # How long the streams that are open at the end have to finish.
@@ -36,43 +41,55 @@ def nothing(nodes: Nodes, zone: str) -> Steps:
     yield from ()
 
 
-def every_day(nodes: Nodes, zone: str) -> Steps:
-    """Replicas, workers and gateways are upgraded in turn. An edge host and two of workers die and are replaced."""
-    fleet, host = nodes.fleet, nodes.host
-    workers, gateways = fleet.of_kind(Kind.WORKERS), fleet.of_kind(Kind.EDGE, Kind.GATEWAYS)
+def upgrade(nodes: Nodes, replicas: int, workers: int, gateways: int, end: int) -> Steps:
+    """Each role begins at its second, and its nodes take turns at an even pace until the next one's."""
+    fleet, host, count = nodes.fleet, nodes.host, len(nodes.slots)
     if host.kind is Kind.TABLE:
-        yield 35 + 8 * (min(nodes.replica_ports) % REPLICAS_PER_SHARD), nodes.upgrade
-    elif host.kind is Kind.WORKERS:
-        yield 75 + 180 * workers.index(host) / len(workers), nodes.upgrade
-    elif host.has_gateways:
-        yield 260 + 45 * gateways.index(host) / len(gateways), nodes.upgrade
+        for place, ordinal in enumerate(ordinal for ordinal, (it, _) in enumerate(fleet.replicas) if it == host):
+            part = ordinal % REPLICAS_PER_SHARD / REPLICAS_PER_SHARD
+            yield replicas + (workers - replicas) * part, partial(nodes.upgrade_replica, place, ordinal)
+        return
+    begin, end = (workers, gateways) if host.kind is Kind.WORKERS else (gateways, end)
+    hosts = fleet.of_kind(host.kind)
+    for turn in range(count):
+        # Each host begins at another place, so that no stage or model has all its turns together.
+        place, part = (turn + hosts.index(host)) % count, (turn + hosts.index(host) / len(hosts)) / count
+        yield begin + (end - begin) * part, partial(nodes.upgrade, place)
+
+
+def every_day(nodes: Nodes, zone: str) -> Steps:
+    """During an upgrade, a host of gateways and two of workers die and are replaced."""
+    yield from upgrade(nodes, 35, 75, 260, 305)
+    workers, gateways = nodes.fleet.of_kind(Kind.WORKERS), nodes.fleet.of_kind(Kind.GATEWAYS)
     deaths = {gateways[0]: 90, workers[-1]: 120 + SILENCE_FIRST, workers[0]: 200 + SILENCE_FIRST}
-    if host in deaths:
-        yield deaths[host], nodes.kill
-        yield deaths[host] + 30, nodes.come_back
+    if nodes.host in deaths:
+        yield deaths[nodes.host], nodes.kill
+        yield deaths[nodes.host] + 30, nodes.come_back
 
 
 def failures(nodes: Nodes, zone: str) -> Steps:
     fleet, host = nodes.fleet, nodes.host
 
-    def fault(words: str) -> Callable[[], object]:
-        command = [fleet.program, "fault", f"--state-dir={nodes.state_dir}", *words.split()]
-        return lambda: subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    def call(*command: str) -> None:
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def fault(words: str) -> Step:
+        return partial(call, fleet.program, "fault", "--state-dir=.", *words.split())
 
     def kill_an_eighth_of_prefill() -> None:
-        for pid in nodes.pids("prefill")[::8]:
-            os.kill(pid, signal.SIGKILL)
+        for node in [it for it in nodes.listed if it.role == "prefill"][::8]:
+            send(node.pid, signal.SIGKILL)
+            nodes.start_node(node.place).await_health()
+        nodes.save()
 
     def slow_the_gateways() -> None:
-        """They and their control get half of the cores, at half speed. The generators keep the rest."""
+        """They and their control get half of the cores, at half speed."""
         cores = sorted(os.sched_getaffinity(0))
-        slow, fast = cores[: len(cores) // 2], cores[len(cores) // 2 :]
-        servers = [*nodes.pids("gateway"), int(Path("control.pid").read_text())]
-        generators = [int(it) for it in Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()]
+        slow = cores[: len(cores) // 2]
+        servers = [*(it.pid for it in nodes.listed), int(Path("control.pid").read_text())]
         pin(servers, slow)
-        pin(generators, fast)
-        subprocess.run(["taskset", "--cpu-list", f"{slow[0]}-{slow[-1]}", str(HALF_SPEED), "60"], check=True)
-        pin(servers + generators, cores)
+        call("taskset", "--cpu-list", f"{slow[0]}-{slow[-1]}", str(HALF_SPEED), "60")
+        pin(servers, cores)
 
     if host.kind is Kind.WORKERS:
         yield 40, fault("delay-writes --up-to 200ms --for 15s")
@@ -80,16 +97,37 @@ def failures(nodes: Nodes, zone: str) -> Steps:
         yield 98, fault("delay-writes --up-to 50ms --for 15s")
         yield 100, kill_an_eighth_of_prefill
     if host == fleet.of_kind(Kind.WORKERS)[1]:
-        yield 160, lambda: subprocess.run([HALF_SPEED, "60"], check=True)
-    if host == fleet.of_kind(Kind.EDGE)[1]:
+        yield 160, partial(call, str(HALF_SPEED), "60")
+    if host == fleet.of_kind(Kind.GATEWAYS)[1]:
         yield 160, slow_the_gateways
 
 
 def zone_lost(nodes: Nodes, zone: str) -> Steps:
-    """Clients outlive their zone, so hosts of gateways are not cut off. Their gateways are killed."""
     if nodes.host.zone == zone:
-        yield 40 + (0 if nodes.host.has_gateways else SILENCE_FIRST), nodes.kill
+        yield 40 + SILENCE_FIRST, nodes.kill
         yield 150, nodes.come_back
+
+
+def bad_day(minute: int) -> Run:
+    """The peak, an upgrade and then a lost zone, with no break in the load. A rehearsal's minutes are shorter."""
+    warm, replicas, workers, gateways, upgraded, lost, end = (minute * it for it in (4, 6, 7, 12, 13, 14, 16))
+    phases = {0: "caches fill", warm: "peak", replicas: "replicas upgraded", workers: "workers upgraded"}
+    phases |= {gateways: "gateways upgraded", upgraded: "the last drains", lost: "zone lost"}
+    rows = [*range(0, lost, minute), *range(lost, end, minute // 6)]
+
+    def steps(nodes: Nodes, zone: str) -> Steps:
+        yield from upgrade(nodes, replicas, workers, gateways, upgraded)
+        if nodes.host.zone == zone:
+            yield lost + SILENCE_FIRST, nodes.kill
+
+    return Run(
+        end,
+        steps,
+        marks=[f"{at}={label}" for at, label in phases.items()],
+        rows=[f"{at}={phases[max(it for it in phases if it <= at)]}" for at in rows],
+        chat_warmup=warm // 2,
+        agents_warmup=warm,
+    )
 
 
 def pin(pids: list[int], cores: list[int]) -> None:
@@ -99,14 +137,16 @@ def pin(pids: list[int], cores: list[int]) -> None:
 
 
 RUNS = {
-    "peak": Run(900, nothing, chat_warmup=120, agents_warmup=400, drain=120),
+    "peak": Run(900, nothing, marks=["120=caches fill", "400=peak"], chat_warmup=120, agents_warmup=400, drain=120),
+    "bad-day": bad_day(60),
+    "rehearsal": bad_day(12),
     "every-day": Run(
         330,
         every_day,
         marks=[
             "35..75=replicas upgraded",
             "75=workers upgraded",
-            "90=and an edge host dies",
+            "90=and a host of gateways dies",
             "120=and a host of workers dies",
             "200=and another",
             "260..310=gateways upgraded",

@@ -1,30 +1,29 @@
 """Records what a host's cores, disk, network and nodes are doing, so that a miss can be traced."""
 
 import json
-import lzma
 import os
 import time
-import urllib.request
 from collections import defaultdict
 from contextlib import suppress
-from http.client import HTTPException
 from pathlib import Path
-from threading import Event
 from typing import Any
 
-from nodes import Nodes
+from nodes import START_SECONDS, Nodes
 
 # Each worker's own figures are kept too. Of the histograms, only these keep their buckets.
 OF_EACH_WORKER = "pass_seconds_total", "step_seconds_total", "streams"
 HISTOGRAMS = "commit_time_seconds", "token_delay_seconds"
+COUNTERS = "_total", "_sum", "_count", "_bucket"
 
 
-def record(nodes: Nodes, generators: list[int], start_at: int, is_over: Event) -> None:
-    """Writes a line of JSON every two seconds. Its counters count from each process's start."""
-    with lzma.open("samples.jsonl.xz", "wt", preset=2) as file:
-        while not is_over.wait(2 - (time.time() - start_at) % 2):
-            sample = {"at": round(time.time() - start_at, 2), "start_seconds": nodes.start_seconds()}
-            sample |= machine() | processes(nodes, generators) | metrics(nodes)
+def record(nodes: Nodes, generators: list[int], start_at: int) -> None:
+    """Writes a line of JSON every two seconds, for ever. Its counters count from each process's start."""
+    counted: dict[str, dict[str, float]] = {}
+    with open("samples.jsonl", "w", buffering=1) as file:
+        while True:
+            time.sleep(2 - (time.time() - start_at) % 2)
+            sample = {"at": round(time.time() - start_at, 2), "start_seconds": float(START_SECONDS.read_text())}
+            sample |= machine() | processes(nodes, generators) | metrics(nodes, counted)
             print(json.dumps(sample), file=file)
 
 
@@ -61,7 +60,7 @@ def machine() -> dict[str, Any]:
 
 def processes(nodes: Nodes, generators: list[int]) -> dict[str, Any]:
     cpu: defaultdict[str, float] = defaultdict(float)
-    running = [(role, it.get(key)) for it in nodes.listed() for role, key in ((it["role"], "pid"), ("nic", "nic_pid"))]
+    running = [process for it in nodes.listed for process in ((it.role, it.pid), ("nic", it.nic_pid))]
     for role, pid in [*running, *(("generator", it) for it in [*generators, os.getpid()])]:
         with suppress(OSError):
             user, kernel = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
@@ -73,17 +72,18 @@ def processes(nodes: Nodes, generators: list[int]) -> dict[str, Any]:
     return {name: round(value, 2) for name, value in cpu.items()}
 
 
-def metrics(nodes: Nodes) -> dict[str, Any]:
-    """Each series, summed over the nodes that answered."""
+def metrics(nodes: Nodes, counted: dict[str, dict[str, float]]) -> dict[str, Any]:
+    """Each series, summed over the nodes. One that is silent or has gone keeps its last counters, in `counted`."""
+    gauges, workers = [], {}
+    for node in nodes.listed:
+        if not (own := node.metrics()):
+            continue
+        kept = [it for it in own if it.startswith(HISTOGRAMS) or not ("_bucket{" in it or "tenant=" in it)]
+        counted[node.name] = {it: own[it] for it in kept if it.partition("{")[0].endswith(COUNTERS)}
+        gauges.append({it: own[it] for it in kept if it not in counted[node.name]} | {"nodes_asked": 1})
+        if node.role in ("prefill", "decode"):
+            workers[node.name] = [round(own[it], 1) for it in OF_EACH_WORKER]
     sums: defaultdict[str, float] = defaultdict(float)
-    workers = {}
-    for node in nodes.listed():
-        with suppress(OSError, HTTPException), urllib.request.urlopen(f"{node['admin']}/metrics", timeout=1) as reply:
-            lines = [it.removeprefix("baton_") for it in reply.read().decode().splitlines() if not it.startswith("#")]
-            lines = [it for it in lines if it.startswith(HISTOGRAMS) or not ("_bucket{" in it or "tenant=" in it)]
-            own = {series: float(value) for series, _, value in (it.rpartition(" ") for it in lines if it)}
-            for series, value in [*own.items(), ("nodes_asked", 1)]:
-                sums[series] += value
-            if node["role"] in ("prefill", "decode"):
-                workers[node["name"]] = [round(own[it], 1) for it in OF_EACH_WORKER]
+    for series, value in (item for it in [*counted.values(), *gauges] for item in it.items()):
+        sums[series] += value
     return {series: round(value, 4) for series, value in sums.items() if value} | {"each_worker": workers}

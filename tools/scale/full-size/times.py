@@ -1,48 +1,18 @@
 """Says where a run's time went, in Markdown, from every host's samples and traces."""
 
-import json
-import lzma
-import subprocess
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from statistics import mean, median
-from typing import Any
 
 from fleet import Fleet, Host, Kind
 from nodes import TRACED_PERCENT
+from results import Line, files, head, merged, read, row, share, spread
 
-Line = dict[str, Any]
 # What a first token waits for once it is made, while its stream goes on. A commit counts without its replication.
 DELIVERY = "batch", "commit", "replicate", "write"
 STAGES = "render", "route", "reserve", "prefill", "transfer", *DELIVERY, "decode"
 ROLES = "gateway", "prefill", "decode", "nic", "ids"
-
-
-def read(host: Host, name: str) -> list[Line]:
-    with lzma.open(f"{host.name}/{name}.jsonl.xz") as file:
-        return [json.loads(line) for line in file]
-
-
-def row(*cells: object) -> None:
-    shown = (f"{it:,.{0 if it >= 100 else 1 if it >= 10 else 2}f}" if isinstance(it, float) else it for it in cells)
-    print("|", " | ".join(map(str, shown)), "|")
-
-
-def head(*cells: str) -> None:
-    print()
-    row(*cells)
-    row(*["---"] * len(cells))
-
-
-def share(values: Iterable[float], part: float) -> float:
-    ordered = sorted(values)
-    return float(ordered[min(int(len(ordered) * part), len(ordered) - 1)])
-
-
-def spread(name: str, values: dict[str, float]) -> None:
-    if values:
-        row(name, *(share(values.values(), it) for it in (0.5, 0.9, 1)), max(values, key=lambda it: values[it]))
 
 
 @dataclass(frozen=True)
@@ -104,13 +74,10 @@ def cores(groups: dict[str, list[Machine]]) -> None:
         row(name, *(cell for it in figures for cell in (mean(it[: max(1, len(it) * 9 // 10)]), it[-1])))
 
 
-def phases(workers: list[Machine], gateways: list[Machine], end: int) -> None:
+def phases(workers: list[Machine], gateways: list[Machine]) -> None:
     head("Phase", "Half", "90%", "Last", "Which")
     for name, machines in ("workers", workers), ("gateways", gateways):
         spread(f"Hosts of {name} serve, s", {it.host.name: it.samples[0]["start_seconds"] for it in machines})
-    busy = [(sample["at"], sample["each_worker"]) for it in workers for sample in it.samples if sample["at"] > end - 1]
-    last = {name: at - end for at, each in busy for name, (_, _, streams) in each.items() if streams}
-    spread("A worker's last stream ends, s after the last request", last)
     for place, name in enumerate(["passes", "steps"]):
         spent = {
             worker: 100 * (figures[place] - first["each_worker"][worker][place]) / (last["at"] - first["at"])
@@ -123,24 +90,30 @@ def phases(workers: list[Machine], gateways: list[Machine], end: int) -> None:
         spread(f"A token waits for {name}, ms", {it.host.name: it.mean_ms(histogram) for it in gateways})
 
 
-def clients(fleet: Fleet, name: str, end: int) -> None:
+def clients(fleet: Fleet, name: str, begin: int, end: int) -> None:
     """What each host's own clients saw."""
-    reports = {}
-    for host in fleet.of_kind(Kind.EDGE, Kind.CLIENTS):
-        command = [fleet.program, "bench", "merge", "--json", f"{host.name}/{name}.bench"]
-        merged = subprocess.run(command, stdout=subprocess.PIPE, check=False)
-        reports[host.name] = json.loads(merged.stdout.splitlines()[0])
+    marks = [f"{begin}=scored", f"{end}=afterwards"]
+    hosts = [it for it in fleet.of_kind(Kind.CLIENTS) if files([it], f"{name}.bench")]
+    reports = {it.name: merged(fleet, [it], name, marks) for it in hosts}
     figures: dict[str, Callable[[Line], float]] = {
-        "the last token comes, s after the last request": lambda it: (
-            max(second for second, moment in enumerate(it["timeline"], 1) if moment["tokens"]) - end
-        ),
-        "the typical first token, ms": lambda it: it["first_token"]["p50_ms"],
-        "the slowest 1%, ms": lambda it: it["first_token"]["p99_ms"],
+        "the typical first token, ms": lambda it: it["episodes"][0]["first_token"]["p50_ms"],
+        "the slowest 1%, ms": lambda it: it["episodes"][0]["first_token"]["p99_ms"],
         "its generator's typical delay in sending, ms": lambda it: it["lateness"]["p50_ms"],
-        "not good, %": lambda it: 100 - it["good_percent"],
+        "not good, %": lambda it: 100 - it["episodes"][0]["good_percent"],
+        "the last token comes, s after the run's last request": lambda it: (
+            max(second for second, moment in enumerate(it["timeline"], 1) if moment["tokens"]) - it["scored_s"][1]
+        ),
     }
     for label, figure in figures.items():
         spread(f"A host's {name}: {label}", {host: figure(it) for host, it in reports.items()})
+
+
+def cost(machines: list[Machine]) -> None:
+    used = {role: sum(it.rate(f"{role}_user_", f"{role}_kernel_") for it in machines) for role in ROLES}
+    tokens = sum(it.rate("vllm:generation_tokens_total") for it in machines)
+    each = ", ".join(f"{role} {cores:.1f}" for role, cores in used.items())
+    print(f"\nCores used: {each}.")
+    print(f"That is {1e6 * sum(used.values()) / tokens:.1f} µs for each of {tokens:,.0f} tokens a second.")
 
 
 def least_step_ms(workers: list[Machine], traces: list[Line], seconds: int) -> float:
@@ -191,17 +164,22 @@ def requests(name: str, traces: list[Line], step_ms: float) -> None:
 
 def report(fleet: Fleet, begin: int, end: int) -> None:
     machines = []
-    for host in fleet.of_kind(Kind.WORKERS, Kind.EDGE, Kind.GATEWAYS, Kind.TABLE):
+    for host in fleet.of_kind(Kind.WORKERS, Kind.GATEWAYS, Kind.TABLE, Kind.CLIENTS):
         samples = read(host, "samples")
-        machines.append(Machine(host, samples, [it for it in samples if begin <= it["at"] < end - 1]))
-    workers, replicas = ([it for it in machines if it.host.kind is kind] for kind in (Kind.WORKERS, Kind.TABLE))
-    gateways = [it for it in machines if it.host.has_gateways]
+        if scored := [it for it in samples if begin <= it["at"] < end - 1]:
+            machines.append(Machine(host, samples, scored))
+    workers, gateways, replicas, senders = (
+        [it for it in machines if it.host.kind is kind]
+        for kind in (Kind.WORKERS, Kind.GATEWAYS, Kind.TABLE, Kind.CLIENTS)
+    )
     leaders = [it for it in replicas if it.scored[-1].get("table_is_leader")]
     followers = [it for it in replicas if it not in leaders]
-    phases(workers, gateways, end)
-    for name in ["chat", "agents"] if fleet.trace_copies else ["chat"]:
-        clients(fleet, name, end)
-    cores({"of workers": workers, "of gateways": gateways, "of leaders": leaders, "of followers": followers})
+    phases(workers, gateways)
+    for name in "chat", "agents":
+        clients(fleet, name, begin, end)
+    groups = {"workers": workers, "gateways": gateways, "leaders": leaders, "followers": followers, "clients": senders}
+    cores({f"of {name}": it for name, it in groups.items()})
+    cost(machines)
 
     traces = [trace | {"host": it.host.name} for it in gateways for trace in read(it.host, "traces")]
     traces = [it for it in traces if begin <= it["at"] < end]
@@ -213,7 +191,7 @@ def report(fleet: Fleet, begin: int, end: int) -> None:
         name, _, number = trace["id"].partition("-")
         if not int(number, 16) >> 63:
             generators[name].append(trace)
-    kinds = defaultdict(list)
+    kinds: defaultdict[str, list[Line]] = defaultdict(list)
     for sent in generators.values():
         kinds["Agents" if mean(it["input_tokens"] for it in sent) > 10_000 else "Chat"] += sent
     for name, sent in sorted(kinds.items(), reverse=True):

@@ -1,13 +1,11 @@
 """Collects the traces of a host's gateways, and keeps a short line of JSON for each."""
 
 import json
-import lzma
 from http.server import BaseHTTPRequestHandler, HTTPServer
-from threading import Event
 from typing import Any
 
 
-def collect(port: int, start_at: int, is_over: Event) -> None:
+def collect(address: tuple[str, int], start_at: int) -> None:
     class Collector(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
@@ -35,7 +33,5 @@ def collect(port: int, start_at: int, is_over: Event) -> None:
         def log_message(self, *_: object) -> None:
             pass
 
-    with lzma.open("traces.jsonl.xz", "wt", preset=2) as file, HTTPServer(("127.0.0.1", port), Collector) as server:
-        server.timeout = 1
-        while not is_over.is_set():
-            server.handle_request()
+    with open("traces.jsonl", "w", buffering=1) as file, HTTPServer(address, Collector) as server:
+        server.serve_forever()
