@@ -232,6 +232,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The new target, on real machines](the-new-target.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The target, on the worker that real engines use](the-target-on-one-worker.md)
+- [An eighth of the target, with a stable grid](an-eighth-with-a-stable-grid.md)
 - [The first run on a GPU](the-first-run-on-a-gpu.md)
 - [Copies that no step waits for](asynchronous-copies.md)
 - [A table that stayed down](a-table-that-stayed-down.md)
