@@ -1,6 +1,6 @@
 //! Listens for the cancel of a request that is still being read or parsed.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use baton_gateway::shell::{Dispatcher, Subscription};
@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::limits::{Lease, Memory};
+use crate::tenant_queues::TenantQueues;
 
 /// Its mailbox, its hold on its ID, and the task that closes those.
 const LISTENER_BYTES: usize = 1 << 10;
@@ -21,8 +22,7 @@ const LISTENER_BYTES: usize = 1 << 10;
 const TURNS: usize = 128;
 const INTERVAL: Duration = Duration::from_millis(5);
 
-/// By a tenant's first byte. Tenants are keyed hashes, so none can choose whose turns it shares.
-static OPENS: [Semaphore; 256] = [const { Semaphore::const_new(TURNS) }; 256];
+static OPENS: LazyLock<TenantQueues> = LazyLock::new(|| TenantQueues::new(TURNS));
 static CLOSES: Semaphore = Semaphore::const_new(TURNS);
 
 /// It holds the request's ID open in the table.
@@ -31,7 +31,7 @@ pub(super) struct Listener(Option<(Subscription, Lease)>);
 impl Listener {
     /// Returns when one more of the tenant's requests may listen before its body has come.
     pub(super) async fn wait_for_turn(tenant: Tenant) {
-        take_turn(&OPENS[usize::from(tenant.0[0])]).await;
+        keep_for_interval(OPENS.acquire(tenant, 1).await);
     }
 
     pub(super) fn new(
@@ -62,15 +62,14 @@ impl Drop for Listener {
             && let Ok(runtime) = Handle::try_current()
         {
             runtime.spawn(async move {
-                take_turn(&CLOSES).await;
+                keep_for_interval(CLOSES.acquire().await);
                 drop(abandoned);
             });
         }
     }
 }
 
-async fn take_turn(turns: &'static Semaphore) {
-    let turn = turns.acquire().await;
+fn keep_for_interval(turn: impl Send + 'static) {
     tokio::spawn(async move {
         sleep(INTERVAL).await;
         drop(turn);
@@ -83,10 +82,10 @@ mod tests {
 
     use super::*;
 
-    async fn time_for_turns(tenant: u8, turns: usize) -> Duration {
+    async fn time_for_turns(tenant: u128, turns: usize) -> Duration {
         let began = Instant::now();
         for _ in 0..turns {
-            Listener::wait_for_turn(Tenant(std::array::from_fn(|_| tenant))).await;
+            Listener::wait_for_turn(Tenant(tenant.to_be_bytes())).await;
         }
         began.elapsed()
     }

@@ -1,10 +1,9 @@
 //! The vLLMs that render one model's requests: which is asked, how many renders run at once, and what
 //! happens to a body under which one dies.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_gateway::{Code, Error, Suspects};
@@ -22,11 +21,15 @@ use super::allowed::TOKENIZERS;
 use super::fields::{self, Draft};
 use crate::dialect::options::TOO_LONG;
 use crate::parse_queue::WaitLimit;
+use crate::tenant_queues::TenantQueues;
 
 /// Renders under way, in all and in one tenant's queue. There a heavy one counts as several, so that
 /// long histories hold others up no more than short ones.
-const RENDERS_MAX: usize = 16;
-const RENDERS_PER_QUEUE_MAX: usize = 4;
+const RENDERS_MAX: usize = 64;
+const RENDERS_EACH_MAX: usize = 4;
+
+/// Each tenant may have one render, and so many more are for all. So a few whose renders are slow hold up no other.
+const SHARED_RENDERS: usize = 12;
 
 /// Leaves time to say `busy` within 2 s.
 const RENDER_WAIT_MAX: Duration = Duration::from_millis(1500);
@@ -60,8 +63,9 @@ pub(super) struct Renderers {
     /// In the order in which they are asked.
     servers: Mutex<Arc<[Server]>>,
     renders: Semaphore,
-    /// Each lasts while its tenant has a render.
-    queues: Mutex<HashMap<Tenant, Weak<Semaphore>>>,
+    queues: TenantQueues,
+    own_renders: TenantQueues,
+    shared_renders: Arc<Semaphore>,
     /// Of the servers' deaths. Its times count from `met_at`.
     suspects: Mutex<Suspects>,
     met_at: Instant,
@@ -74,7 +78,9 @@ impl Renderers {
             context_tokens: Mutex::new(context_tokens),
             servers: Mutex::new(servers.into()),
             renders: Semaphore::new(RENDERS_MAX),
-            queues: Mutex::default(),
+            queues: TenantQueues::new(RENDERS_EACH_MAX),
+            own_renders: TenantQueues::new(1),
+            shared_renders: Arc::new(Semaphore::new(SHARED_RENDERS)),
             suspects: Mutex::new(Suspects::default()),
             met_at: Instant::now(),
         }
@@ -136,17 +142,15 @@ impl Renderers {
         }
     }
 
-    fn queue_of(&self, tenant: Tenant) -> Arc<Semaphore> {
-        let mut queues = self.queues.lock();
-        if let Some(queue) = queues.get(&tenant).and_then(Weak::upgrade) {
-            return queue;
-        }
-        if queues.len() == queues.capacity() {
-            queues.retain(|_, it| it.strong_count() > 0);
-        }
-        let queue = Arc::new(Semaphore::new(RENDERS_PER_QUEUE_MAX));
-        queues.insert(tenant, Arc::downgrade(&queue));
-        queue
+    /// Returns the permits for one render.
+    async fn turn(&self, tenant: Tenant, weight: usize) -> impl Sized {
+        let place = self.queues.acquire(tenant, weight).await;
+        let render = tokio::select! {
+            biased;
+            own = self.own_renders.acquire(tenant, 1) => own,
+            Ok(shared) = self.shared_renders.clone().acquire_owned() => shared,
+        };
+        (place, render, self.renders.acquire().await)
     }
 
     async fn render_once(
@@ -156,15 +160,13 @@ impl Renderers {
         body: BodyDigest,
         draft: &mut Draft,
     ) -> Result<Bytes, Error> {
-        let queue = self.queue_of(tenant);
         let more = TIME_PER_KIB * (draft.request.len() >> 10) as u32
             + TIME_PER_IMAGE * draft.images.count as u32;
         if let WaitLimit::For(time, _) = &mut limit {
             *time = (*time).max(RENDER_WAIT_MAX + more);
         }
-        let weight = draft.weight.clamp(1, RENDERS_PER_QUEUE_MAX) as u32;
         let render = async {
-            let _permits = (queue.acquire_many(weight).await, self.renders.acquire().await);
+            let _turn = self.turn(tenant, draft.weight).await;
             if self.suspects.lock().is_barred(self.met_at.elapsed(), tenant, body) {
                 return Err(Error::HARMFUL);
             }
@@ -310,11 +312,14 @@ pub(super) async fn find(
 
 #[cfg(test)]
 mod tests {
+    use std::task::{Context, Waker};
+
     use baton_runtime::Secret;
     use baton_runtime::client::Unproven;
     use serde_json::json;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
+    use tokio::task::coop::unconstrained;
 
     use super::*;
 
@@ -405,7 +410,7 @@ mod tests {
     #[tokio::test]
     async fn a_long_history_is_rendered_only_when_its_tenant_has_no_other_render() {
         let vllm = Vllm::meet(vec![renderer(|| Some(200)).await]).await.unwrap();
-        let _other = vllm.renderers.queue_of(Tenant([0; 16])).acquire_owned().await;
+        let _other = vllm.renderers.turn(Tenant([0; 16]), 1).await;
         let body = json!({"messages": vec![json!({"role": "user", "content": ""}); 13_000]});
         let body = body.to_string().into_bytes();
         let mut draft = Draft::of(CHAT, &body, vllm.template.renderer()).unwrap();
@@ -415,15 +420,16 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn no_tenant_waits_in_anothers_queue_and_idle_queues_are_forgotten() {
+    async fn no_tenant_waits_while_dozens_of_others_have_all_the_renders_that_they_may() {
         let vllm = Vllm::meet(vec![renderer(|| Some(200)).await]).await.unwrap();
-        let queue_of = |number: u128| vllm.renderers.queue_of(Tenant(number.to_be_bytes()));
-        let fill = |number| queue_of(number).try_acquire_many_owned(RENDERS_PER_QUEUE_MAX as u32);
-        let full = Vec::from_iter((1..300).map(|it| fill(it).unwrap()));
-        assert_eq!(render_a_greeting(&vllm).await, Ok(()));
-        drop(full);
-        (300..10_000).for_each(|it| drop(queue_of(it)));
-        assert!(vllm.renderers.queues.lock().len() < 1000);
+        let (renderers, mut context) = (&vllm.renderers, Context::from_waker(Waker::noop()));
+        let others = (1..=50u128).flat_map(|it| [Tenant(it.to_be_bytes()); 2 * RENDERS_EACH_MAX]);
+        let mut turns =
+            Vec::from_iter(others.map(|it| Box::pin(unconstrained(renderers.turn(it, 1)))));
+        let polled = Vec::from_iter(turns.iter_mut().map(|it| it.as_mut().poll(&mut context)));
+        let renders = tokio::join!(render_a_greeting(&vllm), render_a_greeting(&vllm));
+        assert_eq!(renders, (Ok(()), Ok(())));
+        assert_eq!(polled.iter().filter(|it| it.is_ready()).count(), 50 + SHARED_RENDERS);
     }
 
     #[tokio::test]
