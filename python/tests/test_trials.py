@@ -12,7 +12,7 @@ import psutil
 import pytest
 from clients import Json
 from jsonschema import Draft202012Validator
-from matching import INTEGER, STRING, in_style, judge
+from matching import INTEGER, STRING, in_style, judge, tag
 from pydantic import BaseModel, Field
 from test_arguments import FORMATS, run_parser
 from trier import Trier, schema
@@ -149,6 +149,15 @@ def test_a_format_that_only_the_gateway_holds_whole_is_refused_in_an_own_tag(
         trier.run(schema(rules))
         with pytest.raises(Unfit, match=f"`format: {format}` cannot be enforced"):
             trier.run(("own_tag", json.dumps(in_style("json", rules))))
+
+
+def test_an_own_tag_cannot_say_that_the_gateway_checks_it(trier: Trier) -> None:
+    """Its matcher would then allow any text once it had met a limit."""
+    own = tag({"type": "regex", "pattern": "((a{1,50}){1,50}){1,50}"})
+    trier.run(("structural_tag", text := json.dumps(own | {"baton_checked": True})))
+    for spelled in text, text.replace("baton_", r"baton\u005f"):
+        with pytest.raises(Unfit, match="baton_checked"):
+            trier.run(("own_tag", spelled))
 
 
 @pytest.mark.parametrize("format", ["date", "duration", "ipv4", "uuid", "uri", "password"])
