@@ -457,6 +457,9 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The gateway's check passed invalid values, and failed valid ones](gaps-in-the-check-of-a-schema.md)
 - [The schema check skipped large patterns, and failed valid trees, enums and numbers](schema-check-skipped-large-patterns.md)
 - [`stop` cut an answer that then broke its `regex`, with 200](stop-cut-a-constrained-answer.md)
+- [A string with a pattern, or one of Kimi K3's with a length, was changed at a tag](patterns-and-kimis-lengths-changed-strings.md)
+- [A client's own structural tag could pass for one that the gateway checks](a-client-could-mark-its-tag-as-checked.md)
+- [Tenants waited in each other's queues for parsers, listeners and renders](tenants-waited-in-each-others-queues.md)
 - [A grammar cut an XML call's value at a closing tag](grammar-cut-a-value-at-a-closing-tag.md)
 - [A required property that came early took an earlier one's name](a-value-under-an-earlier-name.md)
 - [Constraints that were accepted, and then failed or never ended](constraints-that-failed-after-admission.md)

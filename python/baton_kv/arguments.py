@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from .lark import EMPTY, NOTHING, Body, either, literal, then, without
 from .objects import Layout, Member, Sequels, object_of, required_in
 from .schemas import Values, listed_in
-from .strings import BETWEEN_TAGS, is_any_string, may_have
+from .strings import BEFORE_A_TAG, BETWEEN_TAGS, is_any_string, may_have
 from .subschemas import Branch, counts_of, types_of, values_of
 
 
@@ -42,7 +42,6 @@ STYLES = {
 SPACE = r"/[ \t\r\n]{0,16}/"
 # A parser would not read such a name whole.
 CUT_NAME = re.compile(r'[<>"\n]|^\s|\s$|^$')
-COSTLY_REPEAT = re.compile(r"\)[*+{]|\d{4}")
 
 
 def schema_of_shallow_call(format: Any) -> dict[str, Any] | None:
@@ -93,18 +92,15 @@ def arguments(
     any_text = rules.terminal(without([style.end]))
 
     def start_of_string(branch: Branch) -> Body:
-        """Up to its first closing tag, if its rules allow that tag too. The gateway checks any more of it."""
+        """Up to its first closing tag, where its rules could take that for text. The gateway checks all of it."""
         patterns, most = values_of(branch, "pattern"), counts_of(branch, "Length")[1]
         room = {} if most is None else {"maxLength": most - len(style.end)}
         if not may_have(rules, style.end, branch):
             return ""
         if is_any_string(rules, short := (room, *({"pattern": it} for it in patterns))):
             return then(any_text, end)
-        text = values.strings(short, BETWEEN_TAGS)
-        # llguidance finds a text with the tag only by counting up to each limit.
-        if text and not room and not any(map(COSTLY_REPEAT.search, patterns)):
-            return f"({any_text} {end} & {newline} {text})"
-        return then(newline, text and f"({text} & {any_text})", f"({newline})?", end)
+        text = values.strings(short, BEFORE_A_TAG)
+        return then(newline, text and f"({text} & {any_text})", end)
 
     def member(name: Body, schemas: list[Any]) -> Member:
         branches = values.subschemas.branches(schemas)

@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from ._matcher import finds, pattern_of_format, searching
+from ._matcher import before, finds, pattern_of_format, searching
 from .lark import Body, Rules, literal, repeated
 from .subschemas import Branch, counts_of, values_of
 
@@ -30,6 +30,8 @@ class Spelling(NamedTuple):
     letter: Body
     # One of a name that is not listed. It has no escape that could hide a listed name or a match.
     letter_of_a_name: Body
+    # If it has one, a pattern stands for the starts of its matches that this letter may follow.
+    next_letter: str = ""
 
     def whole(self, body: Body) -> Body:
         return rf'("\"" {body} "\"")' if self.is_json else body
@@ -44,6 +46,8 @@ class Spelling(NamedTuple):
         return literal(f'"{text}"') if parts == [literal(text)] else self.whole(" ".join(parts))
 
     def matching(self, pattern: str) -> Body:
+        if self.next_letter:
+            return before(self.next_letter, pattern)
         return self.whole(searching(pattern, self.is_json))
 
 
@@ -53,6 +57,7 @@ IN_JSON = Spelling(
     letter_of_a_name=rf"/{RAW_OR_SHORT}|{BEYOND_ASCII}|\\u00([01]{HEX}|7[fF])/",
 )
 BETWEEN_TAGS = Spelling(is_json=False, letter="/(?s:.)/", letter_of_a_name=r'/[^<>"\n]/')
+BEFORE_A_TAG = BETWEEN_TAGS._replace(next_letter="<")
 
 
 def strings(rules: Rules, branch: Branch, spelling: Spelling) -> Body:

@@ -4,6 +4,7 @@ Whatever is regular and stands side by side becomes one terminal, so the lexer c
 too late.
 """
 
+import re
 from collections.abc import Iterable, Sequence
 from itertools import groupby, takewhile
 from typing import Any, NamedTuple
@@ -17,6 +18,8 @@ Format = dict[str, Any]
 
 # Qwen's calls end so, and only its parser takes a newline off each end of a value.
 QWENS_END = "</function>\n</tool_call>"
+# vLLM's rule for a string of Kimi K3's with a length. It bans every `<|`, and counts `<b` as one letter.
+KIMIS_END, KIMIS_STRING = "<|close|>", re.compile(re.escape("(?:[^<]|<[^|])") + r"(\{\d+,\d+\})")
 REPEATS = {"optional": (0, 1), "plus": (1, None), "star": (0, None)}
 # The lexer would never leave one of these for JSON that follows it.
 FREE_TEXTS = "any_text", "triggered_tags", "dispatch"
@@ -82,6 +85,8 @@ class Tags:
         match kind:
             case "const_string":
                 return [Part(literal(it["value"]))]
+            case "regex" if counts := self._counts_of_kimis_string(it["pattern"], ends):
+                return [Part(f"({without([KIMIS_END])} & /(?s:.){counts}/)")]
             case "regex":
                 return [Part(searching(f"^(?:{it['pattern']})$", False))]
             case "token" if isinstance(it["token"], int):
@@ -131,6 +136,10 @@ class Tags:
                 ways = [(trigger, self._parts(each, ends)) for trigger, each in it["rules"]]
                 return self._amid_text(ways, it, ends, is_once=not it.get("loop", True))
         raise ValueError(f"a format of type `{kind}` cannot be enforced where it stands")
+
+    def _counts_of_kimis_string(self, pattern: str, ends: Sequence[str]) -> str:
+        is_value = self._is_checked and any(it.startswith(KIMIS_END) for it in ends)
+        return found[1] if is_value and (found := KIMIS_STRING.fullmatch(pattern)) else ""
 
     def _is_call(self, tag: Format) -> bool:
         """Whether the gateway parses it as a call with its arguments between tags."""

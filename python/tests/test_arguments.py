@@ -267,3 +267,52 @@ def test_a_string_that_has_no_room_for_its_closing_tag_ends_there() -> None:
         allows = forced_call("qwen3_coder", taking(STRING | limits))
         start = "<tool_call>\n<function=w>\n<parameter=x>\naaa\n</parameter>\n"
         assert allows(start + "</f", is_whole=False) and not allows(start + "a", is_whole=False)
+
+
+def test_a_string_with_any_pattern_may_quote_its_closing_tag() -> None:
+    allows = forced_call("mimo", taking(STRING | {"pattern": ";$"}))
+    assert allows("<tool_call><function=w><parameter=x>a;</parameter>b;", is_whole=False)
+
+
+@pytest.mark.parametrize("name", MARKUP)
+def test_a_string_may_quote_its_closing_tag_before_it_keeps_to_its_pattern(name: str) -> None:
+    end = MARKUP[name][3].strip()
+    for limits, value in [
+        ({"pattern": ";$"}, f"a{end}b;"),
+        ({"pattern": ";$", "maxLength": 3000}, f"{end}\n{end};"),
+        ({"pattern": r"^<a>[\s\S]*</a>$"}, f"<a>\n{end}\n</a>"),
+        ({"pattern": "^(.+\n)+end$"}, f"a\nb{end}\nend"),
+        ({"pattern": "^.{40,5000}$"}, end + "a" * 40),
+        ({"pattern": "^" + ".a" * 300 + ".*;$"}, "ba" * 300 + end + ";"),
+        ({"pattern": f"^(a|b<{end}c)$"}, f"b<{end}c"),
+    ]:
+        rules, text = taking(STRING | limits), written_call(name, x=value)
+        assert forced_call(name, rules)(text), limits
+        [answer] = parsed(name, rules, [text], is_strict=True)
+        assert json.loads(answer["calls"][0]["arguments"]) == {"x": value}
+
+
+@pytest.mark.parametrize("name", MARKUP)
+def test_a_closing_tag_that_its_pattern_has_no_place_for_does_not_end_a_string(name: str) -> None:
+    for pattern, value in [("^abc", "ab"), ("^[a-z]+ .*$", "abc"), ("^(ab)+.$", "aba b")]:
+        allows = forced_call(name, taking(STRING | {"pattern": pattern}))
+        assert not allows(written_call(name, x=value)), pattern
+
+
+def test_a_string_that_ends_where_it_could_have_quoted_its_closing_tag_is_checked() -> None:
+    rules, text = taking(STRING | {"pattern": ";$"}), written_call("mimo", x="a")
+    [answer] = parsed("mimo", rules, [text], is_strict=True)
+    assert forced_call("mimo", rules)(text) and "pattern" in answer["error"]
+
+
+def test_a_bounded_string_of_kimi_k3_may_have_the_start_of_a_tag() -> None:
+    rules = taking(STRING | {"minLength": 2, "maxLength": 9})
+    allows = forced_call("kimi_k3", rules)
+    start = "<|open|>response<|sep|><|close|>response<|sep|><|open|>tools<|sep|>"
+    start += '<|open|>call tool="w" index="1"<|sep|><|open|>argument key="x" type="string"<|sep|>'
+    end = "<|close|>argument<|sep|><|close|>call<|sep|><|close|>tools<|sep|>"
+    for value in ["f < x", "f <| x", "f <", "<|", "<b", "1234567<|"]:
+        assert allows(start + value + end), value
+        [answer] = parsed("kimi_k3", rules, [start + value + end], is_strict=True)
+        assert json.loads(answer["calls"][0]["arguments"]) == {"x": value}
+    assert not any(allows(start + it + end) for it in ["a", "<b" * 5, "<|close|>"])

@@ -34,28 +34,12 @@ def test_a_tag_that_passes_its_trial_can_be_followed_to_its_end(trier: Trier) ->
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_string_with_any_pattern_may_quote_its_closing_tag() -> None:
-    allows = forced_call("mimo", taking(STRING | {"pattern": ";$"}))
-    assert allows("<tool_call><function=w><parameter=x>a;</parameter>b;", is_whole=False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_strict_string_may_spell_an_argument_that_is_not_allowed() -> None:
     allows = forced_call("mimo", taking(STRING) | {"additionalProperties": False})
     call = "<tool_call><function=w><parameter=x>a</parameter>"
     if not allows(call + "b", is_whole=False):
         pytest.fail("this is not how a call begins")
     assert allows(call + "<parameter=b>more", is_whole=False)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_bounded_string_of_kimi_k3_may_have_the_start_of_a_tag() -> None:
-    allows = forced_call("kimi_k3", taking(STRING | {"maxLength": 9}))
-    call = "<|open|>response<|sep|><|close|>response<|sep|><|open|>tools<|sep|>"
-    call += '<|open|>call tool="w" index="1"<|sep|><|open|>argument key="x" type="string"<|sep|>'
-    if not allows(call + "f < x", is_whole=False):
-        pytest.fail("this is not how a call begins")
-    assert allows(call + "f <| x", is_whole=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

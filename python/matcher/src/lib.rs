@@ -89,6 +89,12 @@ mod _matcher {
         patterns::searching(pattern, spelling).map(|it| format!("/{it}/")).map_err(refusal)
     }
 
+    /// A Lark literal for the starts of such texts, as they are, that this letter may follow.
+    #[pyfunction]
+    fn before(letter: char, pattern: &str) -> PyResult<String> {
+        patterns::before(letter, pattern).map(|it| format!("/{it}/")).map_err(refusal)
+    }
+
     #[pyfunction]
     fn finds(pattern: &str, text: &str) -> PyResult<bool> {
         let regex = patterns::searching(pattern, Spelling::Plain).map_err(refusal)?;

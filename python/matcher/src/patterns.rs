@@ -3,8 +3,10 @@
 //! It is read as the gateway's check reads it. llguidance's own reading would allow a letter in JSON
 //! only as itself, so a model that began `\u00e9` would be made to write another letter.
 
+use std::slice;
+
 use anyhow::{Result, anyhow, bail};
-use regex_syntax::hir::{Class, Hir, HirKind, Look};
+use regex_syntax::hir::{Class, Hir, HirKind, Look, Repetition};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Spelling {
@@ -44,6 +46,43 @@ pub fn searching(pattern: &str, spelling: Spelling) -> Result<String> {
         anyhow!("a pattern cannot be enforced: {}", why.rsplit("error: ").next().unwrap_or(&why))
     })?;
     write(&tree, Beyond::AnyText, Beyond::AnyText, spelling)
+}
+
+/// Matches the texts that can go on with `letter` to one in which `pattern` finds something.
+pub fn before(letter: char, pattern: &str) -> Result<String> {
+    let whole = regex_syntax::parse(&searching(pattern, Spelling::Plain)?)?;
+    let starts = starts_before(letter, &[whole]).unwrap_or_else(Hir::fail);
+    write(&starts, Beyond::Nothing, Beyond::Nothing, Spelling::Plain)
+}
+
+/// Of a match of those parts in a row. They are halved, or the result would be too long or too deep.
+fn starts_before(letter: char, parts: &[Hir]) -> Option<Hir> {
+    let of = |part: &Hir| starts_before(letter, slice::from_ref(part));
+    let either = |ways: Vec<_>| (!ways.is_empty()).then(|| Hir::alternation(ways));
+    let [part] = parts else {
+        let (first, rest) = parts.split_at(parts.len() / 2);
+        let later = starts_before(letter, rest).map(|it| Hir::concat([first, &[it]].concat()));
+        return either(starts_before(letter, first).into_iter().chain(later).collect());
+    };
+    match part.kind() {
+        HirKind::Capture(group) => of(&group.sub),
+        HirKind::Concat(parts) => starts_before(letter, parts),
+        HirKind::Alternation(ways) => either(ways.iter().filter_map(of).collect()),
+        HirKind::Repetition(repeat) => {
+            let max = repeat.max.map(|it| it.saturating_sub(1));
+            let earlier = Hir::repetition(Repetition { min: 0, max, ..repeat.clone() });
+            Some(Hir::concat(vec![earlier, of(&repeat.sub)?]))
+        }
+        HirKind::Literal(text) => {
+            let text = String::from_utf8_lossy(&text.0);
+            let start = |(at, _)| Hir::literal(&text.as_bytes()[..at]);
+            either(text.match_indices(letter).map(start).collect())
+        }
+        HirKind::Class(Class::Unicode(class)) => {
+            class.iter().any(|it| (it.start()..=it.end()).contains(&letter)).then(Hir::empty)
+        }
+        HirKind::Class(Class::Bytes(_)) | HirKind::Empty | HirKind::Look(_) => None,
+    }
 }
 
 fn write(tree: &Hir, before: Beyond, after: Beyond, spelling: Spelling) -> Result<String> {
