@@ -1,9 +1,9 @@
-//! The gateways that call a worker, and whether it has told them that it is draining.
+//! The gateways that call a worker, and what it has told them: its stage, and whether it is draining.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{CHECK_IN_INTERVAL, Call, CallerId, NodeId, Reply};
+use baton_protocol::{CHECK_IN_INTERVAL, Call, CallerId, NodeId, Reply, Role, Turn};
 
 /// A gateway that runs pings a worker that has been quiet for much less.
 const QUIET_MAX: Duration = Duration::from_secs(2);
@@ -14,6 +14,8 @@ pub struct Gateways {
     callers: BTreeMap<CallerId, Option<Duration>>,
     /// Who each caller was when it last checked in, and when that was.
     checked_in: BTreeMap<CallerId, (NodeId, Duration)>,
+    /// The last that any of them has given it.
+    stage: Option<Role>,
     /// It takes no more work, and is finishing what it has.
     is_draining: bool,
 }
@@ -42,6 +44,18 @@ impl Gateways {
         self.checked_in.insert(caller, (gateway, now));
         self.checked_in.retain(|_, (_, at)| now < *at + 2 * CHECK_IN_INTERVAL);
         Reply::Present(self.checked_in.values().map(|&(gateway, _)| gateway).collect())
+    }
+
+    /// Answers a [`Call::Turn`].
+    pub fn turn(&mut self, turn: Turn, send: impl FnMut(CallerId, Reply)) {
+        if self.stage.replace(turn.stage) != Some(turn.stage) {
+            self.tell_all(&Reply::Turned(turn), send);
+        }
+    }
+
+    /// For a gateway that has just called.
+    pub fn last_turn(&self) -> Option<Reply> {
+        self.stage.map(|stage| Reply::Turned(Turn { stage, are_prompts_queueing: false }))
     }
 
     pub fn hang_up(&mut self, caller: CallerId) {

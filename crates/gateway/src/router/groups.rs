@@ -52,6 +52,10 @@ impl Groups {
         self.groups.iter_mut().map(|(&id, group)| (id, group))
     }
 
+    pub(super) fn get_mut(&mut self, id: GroupId) -> Option<&mut Group> {
+        self.groups.get_mut(&id)
+    }
+
     pub(super) fn are_several(&self) -> bool {
         self.groups.len() > 1
     }

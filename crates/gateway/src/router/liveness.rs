@@ -1,4 +1,4 @@
-//! Finds the gateways that are listed but gone, so that the others take over their rows of the grid.
+//! Finds the gateways that are listed but gone or draining, so that the others take over their rows of the grid.
 //!
 //! Every gateway checks in at the same few prefill nodes of each zone, and is told who else has. A
 //! wrong guess costs only links: a gateway always keeps its own rows.
@@ -27,6 +27,8 @@ pub(super) struct Liveness {
     /// Those that any worker has named in this round.
     present: BTreeSet<NodeId>,
     round_began_at: Duration,
+    /// This gateway begins no more streams, so it checks in no more.
+    is_leaving: bool,
 }
 
 impl Liveness {
@@ -61,11 +63,18 @@ impl Liveness {
 }
 
 impl Router {
+    pub(crate) fn give_up_rows(&mut self) {
+        self.liveness.is_leaving = true;
+    }
+
     /// Begins the next round, if it is due. True if the grid must be drawn again.
     pub(super) fn take_liveness(&mut self, now: Duration) -> bool {
         let is_whole = self.neighbourhood.decodes.len() >= self.listed_decodes;
-        let is_needed = !is_whole || !self.liveness.absent.is_empty();
-        if !is_needed || now < self.liveness.round_began_at + CHECK_IN_INTERVAL {
+        let is_needed = !is_whole || self.need.decodes() > 0 || !self.liveness.absent.is_empty();
+        if !is_needed
+            || self.liveness.is_leaving
+            || now < self.liveness.round_began_at + CHECK_IN_INTERVAL
+        {
             return false;
         }
         self.liveness.round_began_at = now;

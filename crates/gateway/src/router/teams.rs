@@ -33,19 +33,17 @@ pub(super) struct Teams {
 }
 
 impl Teams {
-    /// Everyone does the stage that it was started for, but for those that have `changed`. Other
-    /// gateways decide for the prefill nodes of their rows, so one that `has_streams` is left alone.
+    /// Everyone does the stage that it was started for, unless it `has_changed`. A prefill node that
+    /// decodes in other gateways' rows is in neither team.
     pub(super) fn new(
         neighbourhood: &Neighbourhood,
-        changed: &[NodeId],
         released_weight: f32,
-        has_streams: impl Fn(NodeId) -> bool,
+        has_changed: impl Fn(NodeId) -> bool,
     ) -> Self {
         let Neighbourhood { prefills, own_prefills, columns, decodes, zones, .. } = neighbourhood;
-        let stay = |column: &Vec<NodeId>| {
-            column.iter().copied().filter(|it| !changed.contains(it)).collect()
-        };
-        let released = decodes.iter().copied().filter(|node| changed.contains(node));
+        let stay =
+            |column: &Vec<NodeId>| column.iter().copied().filter(|&it| !has_changed(it)).collect();
+        let released = decodes.iter().copied().filter(|&node| has_changed(node));
         let mut teams = Self {
             prefilling: released.map(|node| (node, None)).collect(),
             released_weight,
@@ -55,10 +53,10 @@ impl Teams {
             zones: zones.clone(),
         };
         for &(node, column) in prefills {
-            if changed.contains(&node) {
-                teams.decoding[column].push(node);
-            } else if !has_streams(node) || own_prefills.contains(&node) {
+            if !has_changed(node) {
                 teams.prefilling.push((node, Some(column)));
+            } else if own_prefills.contains(&node) {
+                teams.decoding[column].push(node);
             }
         }
         teams.prefilling.sort_by_key(|&(node, _)| shard_of(node, teams.shards));
@@ -137,9 +135,7 @@ mod tests {
     fn first_choices(prefills: u64) -> Vec<NodeId> {
         let prefills = (1..=prefills).map(|number| (NodeId(mix(number)), 0)).collect();
         let teams =
-            Teams::new(&Neighbourhood { prefills, ..Neighbourhood::default() }, &[], 1.0, |_| {
-                false
-            });
+            Teams::new(&Neighbourhood { prefills, ..Neighbourhood::default() }, 1.0, |_| false);
         let first_choice = |prompt: u64| {
             let affinity = Affinity::Prefix(mix(!prompt));
             let shard = teams.shards_for(affinity).next().unwrap();
@@ -154,7 +150,7 @@ mod tests {
         let prefills = (1..=864).map(|number| (NodeId(mix(number)), 0)).collect();
         let decodes = Vec::from_iter((1..=48).map(|number| NodeId(mix(!number) << 8)));
         let neighbourhood = Neighbourhood { prefills, decodes, ..Neighbourhood::default() };
-        let teams = Teams::new(&neighbourhood, &neighbourhood.decodes, 36.0, |_| false);
+        let teams = Teams::new(&neighbourhood, 36.0, |it| neighbourhood.decodes.contains(&it));
         let first_choices =
             (0..3000).filter_map(|it| teams.ranked(Affinity::Prefix(mix(it))).next());
         let to_released = first_choices.filter(|(_, column)| column.is_none()).count();

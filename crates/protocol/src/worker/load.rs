@@ -5,6 +5,8 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
 
+use crate::Role;
+
 /// Times are at the pace that the worker has measured, and not at the one that it was built for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode, Deserialize)]
 pub struct Load {
@@ -70,6 +72,16 @@ pub struct BatchLoad {
     pub prefill_share: f32,
     #[n(7)]
     pub link_share: f32,
+}
+
+/// A change of the stage that gateways use a worker for. It takes work of both, as before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+pub struct Turn {
+    #[n(0)]
+    pub stage: Role,
+    /// Interactive prompts are queueing, as the gateway that asked for it sees them.
+    #[n(1)]
+    pub are_prompts_queueing: bool,
 }
 
 impl BatchLoad {

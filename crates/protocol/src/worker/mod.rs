@@ -12,7 +12,7 @@ use std::time::Duration;
 pub use self::calls::Call;
 pub use self::directory::{CacheOffer, DIRECTORY_FROM_TOKENS, Entry, Location};
 pub use self::info::{Capabilities, WorkerInfo};
-pub use self::load::{BatchLoad, Load};
+pub use self::load::{BatchLoad, Load, Turn};
 pub use self::orders::{
     Destination, Detach, FirstTokenLimit, Grant, Prefill, Priority, Promise, Reserve, Sequence,
     Standing, Urgency,

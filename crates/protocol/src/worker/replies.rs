@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::directory::{CacheOffer, Entry, Location};
 use super::info::WorkerInfo;
-use super::load::Load;
+use super::load::{Load, Turn};
 use super::orders::Grant;
 use crate::{
     AttemptId, BlockHash, BodyDigest, Finish, Logprobs, NodeId, Tenant, TokenId, packed, text,
@@ -32,6 +32,9 @@ pub enum Reply {
     /// To a [`crate::Call::CheckIn`]: the gateways that have checked in here lately.
     #[n(70)]
     Present(#[n(0)] Vec<NodeId>),
+    /// A gateway has given it a [`crate::Call::Turn`], now or before this link's hello.
+    #[n(71)]
+    Turned(#[n(0)] Turn),
 
     /// To a [`crate::Reserve`]: the stream has a place.
     #[n(4)]

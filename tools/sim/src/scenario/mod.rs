@@ -493,7 +493,7 @@ mod tests {
                 Vec::from_iter(setup.with_role(role).map(member))
             });
             let listed = members.iter().flatten().map(|it| (it.id(), it));
-            assert!(Neighbourhood::of(&members[0][0], listed, 1.0).decodes.len() < decode);
+            assert!(Neighbourhood::of(&members[0][0], listed, 1.0, 0).decodes.len() < decode);
         }
     }
 }

@@ -105,6 +105,17 @@ fn a_short_turn_finds_its_decode_in_a_large_fleet_whose_roles_have_changed() {
     assert_short_turns_find_their_decodes(5, 0..4);
 }
 
+/// With a burst that barely makes prompts queue, only one gateway may see that.
+#[test]
+fn a_short_turn_finds_its_decode_after_any_burst() {
+    assert_short_turns_find_their_decodes(10, 0..64);
+}
+
+#[test]
+fn a_short_turn_finds_its_decode_after_every_large_burst() {
+    assert_short_turns_find_their_decodes(5, 4..200);
+}
+
 #[test]
 fn conversations_that_would_not_fit_twice_are_all_cached() {
     // They fill half of the four pools.
@@ -115,11 +126,12 @@ fn conversations_that_would_not_fit_twice_are_all_cached() {
     assert_eq!(turns.until(42_000).hits(talk), [0, 24, 24]);
 }
 
+/// A hash may deal a worker twelve of the conversations, and two streams may be passing through it.
 #[test]
 fn streams_that_pass_through_a_decode_push_no_conversation_out_of_its_host_memory() {
     let talk = Talk { conversations: 30, tokens: 40_000, apart_ms: 500 };
     let mut scenario = elastic(2, 1, 3, 6000);
-    scenario.setup.host_pages = 30_000;
+    scenario.setup.host_pages = 36_000;
     let scenario = scenario.turn(MODEST, talk, 0, 1000).turn(MODEST, talk, 1, 17_000);
     assert_eq!(scenario.until(34_000).hits(talk), [0, 30]);
 }
@@ -172,19 +184,6 @@ fn a_large_grid_keeps_conversations_in_its_decodes_too() {
 
 mod known_issues {
     use super::*;
-
-    /// With a burst that barely makes prompts queue, one gateway may change roles and the other not.
-    #[test]
-    #[should_panic(expected = "turns missed their decodes")]
-    fn a_short_turn_finds_its_decode_after_any_burst() {
-        assert_short_turns_find_their_decodes(10, 0..64);
-    }
-
-    #[test]
-    #[should_panic(expected = "turns missed their decodes")]
-    fn a_short_turn_finds_its_decode_after_every_large_burst() {
-        assert_short_turns_find_their_decodes(5, 4..200);
-    }
 
     /// A restarted worker has an empty cache, and the fleet is sized for turns that find theirs.
     #[test]

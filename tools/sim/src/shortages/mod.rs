@@ -7,6 +7,7 @@ mod classes;
 mod conversations;
 mod deferrals;
 mod fairness;
+mod grids;
 mod large_pages;
 mod long_prompts;
 mod lost_zones;
