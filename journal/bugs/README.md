@@ -574,3 +574,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Streams that waited for room shut out tenants under their share](waiting-streams-shut-out-modest-tenants.md)
 - [The test of a prefill's slow copy needed a slow machine](slow-copy-test-needed-a-slow-machine.md)
 - [The load generator miscounted, and balanced as no balancer does](the-load-generators-count-and-balancer.md)
+- [Cancels: 503 from a leader that is 15 ms away](a-cancel-waited-for-three-commits.md)
+- [Cancels: a request outlived its cancel's 200 by a second](a-request-outlived-its-cancel-on-slow-links.md)

@@ -8,8 +8,8 @@ use baton_protocol::table::{Command, Id, Outcome};
 use super::output::{Error, Event};
 use super::shard::{Purpose, ShardClient};
 use super::turns::Lane;
-use super::waits::{LOOK_UP_INTERVAL, Question, REQUEST_WAIT_MAX, Wait, WaitId};
-use crate::{MEMORY, OF_A_SLOW_OPEN};
+use super::waits::{LOOK_UP_INTERVAL, LastLookup, Question, REQUEST_WAIT_MAX, Wait, WaitId};
+use crate::MEMORY;
 
 impl ShardClient {
     /// Asks at once if there is room, and otherwise in the tenant's turn.
@@ -58,9 +58,12 @@ impl ShardClient {
                 self.holds.entry(key).and_modify(|it| it.first_open = it.first_open.or(number));
             }
             Question::Cancel(cancel, cancelled) => {
-                let cancel =
-                    Command::Cancel { id: cancelled, number: Some(cancel.0), late_by: None };
+                let late_by = now.checked_sub(wait.since).filter(|it| !it.is_zero());
+                let cancel = Command::Cancel { id: cancelled, number: Some(cancel.0), late_by };
                 self.submit(now, cancel, Purpose::Wait(id));
+                if self.session.as_ref().is_some_and(|it| it.has_few_cancels(cancelled.tenant)) {
+                    wait.ask_meanwhile(now);
+                }
             }
         }
         self.waits.insert(id, wait);
@@ -74,15 +77,13 @@ impl ShardClient {
             Question::Cancel(_, cancelled) => {
                 self.pass_on_cancel(now, cancelled, now.saturating_sub(wait.since));
             }
-            Question::Open(key) if self.may_wait(now, key, &wait) => {
-                if now >= wait.look_up_at && !self.holds[&key].opening.is_new {
-                    // With no lease yet, it may have no links either, and so asks at each check.
-                    wait.look_up_at = if self.is_ready() { now + LOOK_UP_INTERVAL } else { now };
-                    self.slow_opens.push([(OF_A_SLOW_OPEN | id.0, key)].into_iter());
+            Question::Open(key) => {
+                let is_patient = now < wait.since + REQUEST_WAIT_MAX || self.is_in_reach(now);
+                if !is_patient || !self.look_up(id, key, &mut wait.lookup) {
+                    return self.give_up(now, wait, Error::TableSilent);
                 }
                 wait.check_later(now);
             }
-            Question::Open(_) => return self.give_up(now, wait, Error::TableSilent),
         }
         let error = wait.error;
         match () {
@@ -92,13 +93,25 @@ impl ShardClient {
         }
     }
 
-    /// Whether a slow open would hear of a cancel in time. A table that is in reach has had its lookups, unless
-    /// a link has broken. No client knows an ID that was just made up.
-    fn may_wait(&self, now: Duration, key: RequestKey, wait: &Wait) -> bool {
-        let may_be_unheard = !self.holds[&key].opening.is_new
-            && self.links.broke_at > wait.looked_up_at
-            && now >= wait.looked_up_at + REQUEST_WAIT_MAX;
-        now < wait.since + REQUEST_WAIT_MAX || (self.is_in_reach(now) && !may_be_unheard)
+    /// Whether a slow open would hear of a cancel in time. Only its own lookups can show that.
+    /// No client knows an ID that was just made up.
+    fn look_up(&mut self, id: WaitId, key: RequestKey, lookup: &mut LastLookup) -> bool {
+        if self.holds[&key].opening.is_new || !lookup.is_over() {
+            return true;
+        }
+        if lookup.is_awaited {
+            return false;
+        }
+        // With no lease yet, it may have no links either, and so asks at each check.
+        if self.is_ready() {
+            *lookup = lookup.next();
+        }
+        self.send_lookup(id, key, *lookup);
+        true
+    }
+
+    pub(super) fn send_lookup(&mut self, id: WaitId, key: RequestKey, lookup: LastLookup) {
+        self.slow_opens.push([(id.lookup_number(lookup.round), key)].into_iter());
     }
 
     /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
@@ -111,10 +124,10 @@ impl ShardClient {
         is_news: bool,
     ) {
         let error = if is_news { Error::Cancelled } else { Error::TableSilent };
-        for &(number, is_cancelled) in answers.iter().filter(|it| it.0 >= OF_A_SLOW_OPEN) {
-            let id = WaitId(number - OF_A_SLOW_OPEN);
+        for &(number, is_cancelled) in answers {
+            let Some((id, round)) = WaitId::of_lookup(number) else { continue };
             let Some(mut wait) = self.waits.remove(id) else { continue };
-            wait.looked_up_at = if is_news { now } else { wait.looked_up_at };
+            wait.lookup.is_awaited &= !is_news || round != wait.lookup.round;
             let has_answered =
                 self.session.as_ref().is_some_and(|it| now < it.answered_at + LOOK_UP_INTERVAL);
             match is_cancelled && (is_news || !has_answered || !self.is_ready()) {
@@ -156,7 +169,7 @@ impl ShardClient {
             (Question::Cancel(..), Outcome::Waiting) => {
                 wait.error = Error::GatewaySilent;
                 wait.answered_after.get_or_insert(now.saturating_sub(wait.since));
-                wait.ask_later(now);
+                wait.ask_sooner(now);
                 return self.waits.insert(id, wait);
             }
             (Question::Cancel(..), Outcome::Full) => Error::TooManyCancels,

@@ -1,7 +1,7 @@
 //! How many cancels one tenant may have on their way to the table.
 //!
 //! Cancels go before other commands, so a flood of them must be held back here. Their wait is kept far
-//! shorter than that of opens, since another tenant's cancel may need three commits.
+//! shorter than that of opens, since another tenant's cancel may need two commits.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,6 +48,11 @@ impl CancelWindow {
 
     pub(super) fn has_room(&self, tenant: Tenant) -> bool {
         self.pending.get(&tenant).is_none_or(|&it| it < self.window.max(self.burst_window))
+    }
+
+    /// Whether the tenant has so few on their way that asking twice delays nobody.
+    pub(super) fn has_few(&self, tenant: Tenant) -> bool {
+        self.pending.get(&tenant).is_none_or(|&it| it < WINDOW_MIN)
     }
 
     pub(super) fn note_submitted(&mut self, command: &Command) {

@@ -52,10 +52,13 @@ impl ShardClient {
         }
         // Whoever came first must not wait any longer for the table.
         let wait = hold.wait.and_then(|it| self.waits.remove(it)).or(earlier);
-        let (since, looked_up_at) = wait.map_or((now, now), |it| (it.since, it.looked_up_at));
+        let wait = wait.unwrap_or(Wait::new(now, Question::Open(key)));
         let wait_id = self.waits.next_id();
         hold.wait = Some(wait_id);
-        self.ask(now, wait_id, Wait { looked_up_at, ..Wait::new(since, Question::Open(key)) });
+        if wait.lookup.is_awaited {
+            self.send_lookup(wait_id, key, wait.lookup);
+        }
+        self.ask(now, wait_id, wait);
         Ok(())
     }
 

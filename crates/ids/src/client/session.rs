@@ -29,7 +29,7 @@ const APPENDED_BYTES_PENDING_MAX: usize = 2 << 20;
 const MERGE_AFTER: Duration = Duration::from_millis(40);
 const MERGED_INTERVALS_MAX: u32 = 8;
 
-/// The interval while a cancel waits, which may take three commits.
+/// The interval while a cancel waits, which may take two commits.
 const CANCEL_INTERVAL_MAX: Duration = Duration::from_millis(2);
 
 /// With no answer for this long, all is sent again, and the wait doubles. A new leader gets all at once,
@@ -195,6 +195,10 @@ impl<T> Session<T> {
 
     pub(super) fn has_room_for_cancel(&self, tenant: Tenant) -> bool {
         self.cancels.has_room(tenant)
+    }
+
+    pub(super) fn has_few_cancels(&self, tenant: Tenant) -> bool {
+        self.cancels.has_few(tenant)
     }
 
     pub(super) fn is_far(&self) -> bool {

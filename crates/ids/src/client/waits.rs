@@ -7,31 +7,33 @@ use baton_protocol::RequestKey;
 use baton_protocol::table::Id;
 
 use super::output::{CancelId, Error};
+use crate::OF_A_SLOW_OPEN;
 
 /// How long a request waits for a table that is out of reach. It outlasts a change of leader, and leaves
 /// time for a refusal to reach its client within 150 ms.
 pub(super) const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
 
-/// From then on, it sees this often whether the table is still in reach.
-const REACH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A slow open sees this often whether it may still wait.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// An open that has waited for this long asks whether its ID is cancelled. If the table goes out of reach
-/// before it has answered that, the refusal still comes within a cancel's 200 ms.
-const LOOK_UP_AFTER: Duration = Duration::from_millis(60);
-
-/// It asks as often from then on, at its first check after this long, since the table tells only holders of a cancel.
-pub(super) const LOOK_UP_INTERVAL: Duration = Duration::from_millis(50);
+/// An open asks whether its ID is cancelled at every third check, since the table tells only holders of a cancel.
+/// It is refused if the last lookup has had no answer by then, which is still within a cancel's 200 ms.
+/// Checks are counted, and not time, since an answer may be waiting for the same thread.
+const CHECKS_PER_LOOKUP: u8 = 3;
+pub(super) const LOOK_UP_INTERVAL: Duration =
+    CHECK_INTERVAL.saturating_mul(CHECKS_PER_LOOKUP as u32);
 
 /// How long a cancel waits. It leaves half of the promised 200 ms to queues and the network.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// The same once the table has answered that another gateway has the request. Telling that one, and
-/// hearing that its stream has ended, takes two more commits. So it is longer by as long as that answer took,
+/// hearing that its stream has ended, takes up to one more commit. So it is longer by as long as that answer took,
 /// and beside a quick table a silent gateway's 503 leaves the rest to a busy machine.
 const HOLDER_WAIT_MIN: Duration = Duration::from_millis(110);
 const HOLDER_WAIT_MAX: Duration = Duration::from_millis(140);
 
 /// After this long with no answer, a cancel is sent to every replica, to pass on without a leader.
+/// It is also asked again: its holder is told before any commit, and may have closed by now.
 const PASS_ON_AFTER: Duration = Duration::from_millis(20);
 
 /// How long an open waits for another body's request, which has had no token, to prove to be refused.
@@ -52,24 +54,54 @@ pub(super) enum Question {
 pub(super) struct Wait {
     pub(super) question: Question,
     pub(super) since: Duration,
-    /// None while it has been asked.
+    /// When to ask next, unless an answer comes first.
     pub(super) ask_at: Option<Duration>,
     /// When a cancel is to be passed on, or an open is to see whether the table is in reach.
     pub(super) check_at: Option<Duration>,
-    /// From then on, an open that is slow asks the replicas at its next check whether its ID is cancelled.
-    pub(super) look_up_at: Duration,
-    /// When an open last heard that it is not.
-    pub(super) looked_up_at: Duration,
+    pub(super) lookup: LastLookup,
     /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,
     /// How long the table took to say that it waits for a gateway.
     pub(super) answered_after: Option<Duration>,
 }
 
+/// The last time that a slow open asked the replicas whether its ID is cancelled.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LastLookup {
+    /// It tells this one's answers from those of earlier ones.
+    pub(super) round: u8,
+    pub(super) is_awaited: bool,
+    checks_left: u8,
+}
+
+impl LastLookup {
+    /// Counts a check, and says whether another lookup is due.
+    pub(super) fn is_over(&mut self) -> bool {
+        self.checks_left = self.checks_left.saturating_sub(1);
+        self.checks_left == 0
+    }
+
+    pub(super) fn next(self) -> Self {
+        Self { round: self.round.wrapping_add(1), is_awaited: true, checks_left: CHECKS_PER_LOOKUP }
+    }
+}
+
+impl WaitId {
+    /// The number of its lookup in that round.
+    pub(super) fn lookup_number(self, round: u8) -> u64 {
+        OF_A_SLOW_OPEN | self.0 << u8::BITS | u64::from(round)
+    }
+
+    /// The wait and the round of a lookup, if it is a slow open's.
+    pub(super) fn of_lookup(number: u64) -> Option<(Self, u8)> {
+        number.checked_sub(OF_A_SLOW_OPEN).map(|it| (Self(it >> u8::BITS), it as u8))
+    }
+}
+
 impl Wait {
     pub(super) fn new(since: Duration, question: Question) -> Self {
         let check_after = match question {
-            Question::Open(_) => LOOK_UP_AFTER,
+            Question::Open(_) => LOOK_UP_INTERVAL,
             Question::Cancel(..) => PASS_ON_AFTER,
         };
         Self {
@@ -77,8 +109,7 @@ impl Wait {
             since,
             ask_at: None,
             check_at: Some(since + check_after),
-            look_up_at: since,
-            looked_up_at: since,
+            lookup: LastLookup::default(),
             error: Error::TableSilent,
             answered_after: None,
         }
@@ -97,13 +128,25 @@ impl Wait {
     }
 
     pub(super) fn check_later(&mut self, now: Duration) {
-        self.check_at = Some((now + REACH_CHECK_INTERVAL).max(self.since + REQUEST_WAIT_MAX));
+        self.check_at = Some(now + CHECK_INTERVAL);
+    }
+
+    /// Asks a cancel again before its answer has come.
+    pub(super) fn ask_meanwhile(&mut self, now: Duration) {
+        self.ask_at = Some(now + PASS_ON_AFTER);
     }
 
     /// Asks again after half as long as it has waited, so about ten times in all.
     pub(super) fn ask_later(&mut self, now: Duration) {
         let after = now.saturating_sub(self.since) / 2;
         self.ask_at = Some(now + after.clamp(ASK_AGAIN_AFTER_MIN, REQUEST_WAIT_MAX / 2));
+    }
+
+    /// The same, unless it was about to ask.
+    pub(super) fn ask_sooner(&mut self, now: Duration) {
+        let planned = self.ask_at;
+        self.ask_later(now);
+        self.ask_at = self.ask_at.min(planned.or(self.ask_at));
     }
 
     /// The same, unless another body's holder has had time enough to close. Says whether it will ask.

@@ -47,10 +47,12 @@ pub struct Gateway {
     pub state: State,
     /// A replica that it cannot reach.
     pub is_cut_from: Option<usize>,
-    /// Replies that it has yet to get.
-    late: Vec<(usize, Reply)>,
-    /// Calls that have yet to arrive.
-    delayed: Vec<(usize, Call)>,
+    /// How long its calls take to arrive, and how long replies do.
+    pub delays: (Duration, Duration),
+    /// Replies that it has yet to get, each with when it may.
+    late: Vec<(Duration, usize, Reply)>,
+    /// The same for calls that have yet to arrive.
+    delayed: Vec<(Duration, usize, Call)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +71,7 @@ pub enum State {
 impl Gateway {
     /// Takes the replies that are waiting.
     pub fn hear(&mut self, now: Duration) {
-        for (ordinal, reply) in self.late.drain(..) {
+        for (_, ordinal, reply) in self.late.extract_if(.., |it| it.0 <= now) {
             self.client.handle_reply(now, ordinal, reply);
         }
     }
@@ -142,9 +144,9 @@ impl Fleet {
             service.handle_hang_up(CallerId(seat as u64));
             client.handle_link_up(self.now, ordinal);
         }
-        let (events, late, delayed) = Default::default();
+        let (events, is_cut_from, delays, late, delayed) = Default::default();
         let gateway =
-            Gateway { client, events, state: State::Linked, is_cut_from: None, late, delayed };
+            Gateway { client, events, state: State::Linked, is_cut_from, delays, late, delayed };
         self.gateways.splice(seat..self.gateways.len().min(seat + 1), [gateway]);
     }
 
@@ -237,12 +239,13 @@ impl Fleet {
                 Action::Send(ordinal, mut call) => {
                     self.tamper.0(&mut call);
                     if gateway.state != State::CutOff && gateway.is_cut_from != Some(ordinal) {
-                        gateway.delayed.push((ordinal, call));
+                        gateway.delayed.push((now + gateway.delays.0, ordinal, call));
                     }
                 }
             }
         }
-        for (ordinal, call) in gateway.delayed.extract_if(.., |_| gateway.state != State::Delayed) {
+        let has_arrived = |it: &mut (_, _, _)| gateway.state != State::Delayed && it.0 <= now;
+        for (_, ordinal, call) in gateway.delayed.extract_if(.., has_arrived) {
             let (service, table) = &mut self.replicas[ordinal];
             service.handle_call(CallerId(index as u64), call, Some(table));
         }
@@ -294,7 +297,7 @@ impl Fleet {
                         self.tamper.1(&mut reply);
                         let gateway = &mut self.gateways[index as usize];
                         if gateway.is_cut_from != Some(ordinal) {
-                            gateway.late.push((ordinal, reply));
+                            gateway.late.push((self.now + gateway.delays.1, ordinal, reply));
                         }
                     }
                 }

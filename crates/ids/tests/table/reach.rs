@@ -222,6 +222,26 @@ fn so_does_one_whose_gateway_is_cut_off_just_before_its_next_lookup() {
     }
 }
 
+/// The outcomes of its earlier requests keep coming, and so do the answers to its heartbeats.
+#[test]
+fn a_cancel_ends_a_request_in_time_at_a_gateway_whose_calls_are_slow() {
+    for (delay, begins_at) in [300, 700].into_iter().flat_map(|it| (40..80).map(move |at| (it, at)))
+    {
+        let mut fleet = Fleet::new(3);
+        fleet.gateways[0].delays.0 = ms(delay);
+        for request in 0..begins_at {
+            _ = fleet.ask(&request.to_string());
+            fleet.pass(ms(25));
+        }
+        if fleet.ask("a").is_ok() {
+            assert_eq!(fleet.cancel(1, id("a")), Ok(()));
+            let is_its_end =
+                |it: &_| matches!(it, Event::Revoked { key, .. } if *key == id("a").key);
+            assert!(fleet.events_after(0, ms(0)).iter().any(is_its_end), "{delay} and {begins_at}");
+        }
+    }
+}
+
 /// The other client is still uploading, or has another body.
 #[test]
 fn an_open_waits_no_longer_because_its_first_client_has_gone() {

@@ -143,6 +143,32 @@ fn one_tenants_burst_of_cancels_is_confirmed_by_a_table_that_has_room() {
     assert_burst_is_confirmed(ms(25));
 }
 
+/// How long the cancel of another gateway's stream takes, with such round trips to the leader, and commits.
+fn time_of_a_cancel(round_trip: Duration, commit: Duration) -> Duration {
+    let mut fleet = Fleet::new(3);
+    fleet.serve(0, id("a"));
+    fleet.sync_time = commit;
+    fleet.gateways.iter_mut().for_each(|it| it.delays = (round_trip / 2, round_trip / 2));
+    fleet.pass(ms(1000));
+    let now = fleet.now;
+    CANCEL(fleet.client(1), now, id("a"), 0);
+    match fleet.events_after(1, ms(200))[..] {
+        [Event::CancelDone { result: Ok(()), took, .. }] => took,
+        ref other => panic!("{other:?} with {round_trip:?} and {commit:?}"),
+    }
+}
+
+#[test]
+fn a_cancel_takes_one_commit_after_its_holder_has_heard_of_it() {
+    for (round_trip, commit) in [(0, 75), (2, 50), (10, 10), (30, 30), (30, 40), (38, 38)] {
+        let took = time_of_a_cancel(ms(round_trip), ms(commit));
+        assert!(
+            took <= ms(2 * round_trip + commit + 21),
+            "{took:?} with {round_trip} and {commit}"
+        );
+    }
+}
+
 #[test]
 fn a_silent_holder_is_given_up_sooner_beside_a_quick_table() {
     let mut fleet = Fleet::new(3);
@@ -157,6 +183,12 @@ fn a_silent_holder_is_given_up_sooner_beside_a_quick_table() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "GatewaySilent")]
+    fn a_cancel_is_confirmed_by_any_leader_that_does_not_resign() {
+        time_of_a_cancel(ms(46), ms(46));
+    }
 
     #[test]
     #[should_panic(expected = "a cancel failed")]
