@@ -104,6 +104,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### The gateway
 
+- [A gateway that stalls steps aside](a-gateway-that-stalls.md)
 - [The token path, and how many threads a gateway has](the-token-path.md)
 - [Writing a step's tokens in one loop](one-loop-for-tokens.md)
 - [A cheaper token: layout, placement and a profile](a-cheaper-token.md)

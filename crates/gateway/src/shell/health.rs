@@ -2,7 +2,7 @@
 //!
 //! A gateway that refuses at once has the fewest connections, so a balancer would send it every request.
 //! It therefore steps aside whenever another gateway can admit more, and stays if all lack the same.
-//! See journal/bugs/one-sick-gateway-took-every-request.md.
+//! See journal/bugs/one-sick-gateway-took-every-request.md. It does the same if it [stalls](super::stalls).
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -12,12 +12,14 @@ use baton_protocol::peer::Fitness;
 use baton_usage::UsageLog;
 
 use super::GatewayShell;
+use super::stalls::Stalls;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HealthCheck {
     /// Some request could be served.
     Ready,
-    /// A balancer's first choice. It is ready, reaches the ID table, and knows of no fitter gateway.
+    /// A balancer's first choice. It is ready, reaches the ID table, knows of no fitter gateway, and has not
+    /// stepped aside for a stall.
     Preferred,
     /// A balancer's last choice, or its only list. It has started, is not draining, and knows of no
     /// fitter gateway.
@@ -35,6 +37,7 @@ pub(super) struct Health {
     unrendered: BTreeSet<Arc<str>>,
     /// What another gateway said in the last round: a fitter one, if there was any. None if none was asked.
     pub(super) peers_fitness: Option<Fitness>,
+    pub(super) stalls: Stalls,
 }
 
 /// A gateway that serves a model is fitter than one that serves none. The table counts next, since
@@ -70,6 +73,7 @@ impl GatewayShell {
                 self.passes(HealthCheck::Ready)
                     && self.gateway.reaches_table()
                     && !self.is_outdone()
+                    && !self.health.stalls.is_aside()
             }
             HealthCheck::InService => self.takes_requests() && !self.is_outdone(),
             HealthCheck::Cancels => {
@@ -98,13 +102,16 @@ impl GatewayShell {
     pub(super) fn fitness(&self) -> Fitness {
         let models = if self.passes(HealthCheck::Ready) { self.usable_models() } else { 0 };
         let reaches_table = self.takes_requests() && self.gateway.reaches_table();
-        Fitness { models: models as u32, reaches_table }
+        let delayed_percent = Some(self.health.stalls.delayed_percent());
+        Fitness { models: models as u32, reaches_table, delayed_percent }
     }
 
     /// Whether it is meant to take requests, and another gateway could be fitter.
     pub(super) fn lacks_something(&self) -> bool {
         let models = self.gateway.staffed_models().count().max(1) as u32;
-        self.takes_requests() && self.fitness() != Fitness { models, reaches_table: true }
+        let own = self.fitness();
+        self.takes_requests()
+            && (own.models != models || !own.reaches_table || self.health.stalls.needs_peers())
     }
 
     fn takes_requests(&self) -> bool {

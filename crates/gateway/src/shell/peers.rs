@@ -1,14 +1,15 @@
 //! How gateways compare their [`Fitness`]. Only one that lacks something asks, and no request waits for that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::peer::{Fitness, GATEWAY, Query};
-use baton_runtime::{Driver, Link, Purpose, Secret, net};
+use baton_runtime::{Driver, Link, Purpose, Secret, awake_timeout, net};
 use rand::seq::IteratorRandom;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::GatewayShell;
 use super::health::rank;
@@ -23,7 +24,7 @@ const PEERS_PER_ROUND: usize = 3;
 
 /// What gateways are taken to say if none answers. It outdoes only a gateway that has nothing, which
 /// is then likely to be cut off alone.
-const UNHEARD: Fitness = Fitness { models: 0, reaches_table: true };
+const UNHEARD: Fitness = Fitness { models: 0, reaches_table: true, delayed_percent: None };
 
 /// Answers other gateways, and asks them when it must. `address` is this one's on the list. Never returns.
 pub async fn serve_peers(listener: TcpListener, address: Arc<str>, driver: Driver<GatewayShell>) {
@@ -51,16 +52,29 @@ async fn keep_comparing(address: &str, secret: &Secret, driver: &Driver<GatewayS
             (shell.fitness(), peers)
         });
         let mut heard = (!peers.is_empty()).then_some(UNHEARD);
+        let mut round = BTreeMap::from_iter(peers.iter().map(|it| (it.clone(), None)));
         let mut answers = JoinSet::from_iter(peers.into_iter().map(|it| ask(it, secret.clone())));
         while let Some(answer) = answers.join_next().await {
             let Ok(Some((peer, fitness))) = answer else { continue };
             heard = Some(fitness);
+            if rank(fitness) >= rank(own) {
+                round.insert(peer.clone(), fitness.delayed_percent.or(Some(0)));
+            }
             if rank(fitness) > rank(own) {
                 fitter = Some(peer);
                 break;
             }
         }
-        driver.inspect(|shell| shell.health.peers_fitness = heard);
+        driver.inspect(|shell| {
+            shell.health.peers_fitness = heard;
+            let was_aside = shell.health.stalls.is_aside();
+            shell.health.stalls.compare(round);
+            match (was_aside, shell.health.stalls.is_aside()) {
+                (false, true) => tracing::warn!("it stalls and its peers do not: stepping aside"),
+                (true, false) => tracing::info!("back in the rotation after a stall"),
+                _ => {}
+            }
+        });
     }
 }
 
@@ -69,6 +83,6 @@ async fn ask(peer: Arc<str>, secret: Secret) -> Option<(Arc<str>, Fitness)> {
         let connection = net::dial_aside(&peer, &secret, PURPOSE).await.ok()?;
         Link::ask_once(connection, &Query::Fitness).await
     };
-    let fitness = timeout(ANSWER_WAIT_MAX, answer).await.ok()??;
+    let fitness = awake_timeout(ANSWER_WAIT_MAX, answer).await.ok()??;
     Some((peer, fitness))
 }

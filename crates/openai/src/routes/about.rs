@@ -46,7 +46,7 @@ impl Api {
             HealthCheck::Ready => {
                 "This gateway is starting or stopping, or lacks workers, a renderer or its usage log."
             }
-            HealthCheck::Preferred => "There are requests that this gateway cannot serve.",
+            HealthCheck::Preferred => "This gateway stalls, or cannot serve some requests.",
             HealthCheck::InService => {
                 "This gateway is starting or stopping, or another can serve more."
             }

@@ -198,6 +198,45 @@ fn a_gateway_that_lacks_one_of_two_models_leaves_only_if_another_has_both() {
 }
 
 #[test]
+fn a_gateway_that_stalls_leaves_with_its_streams_and_cancels_unless_all_share_that() {
+    let stage = Stage::on_a_file();
+    let gateways = ["a", "b"].map(|name| stage.start(name));
+    let [first, second] = &gateways;
+    stage.list(&[("a", first), ("b", second)]);
+    let apis = gateways.each_ref().map(Lone::ready_api);
+    let passes = |it: &Lone| {
+        (
+            it.api().get("/health/zone").status == 200,
+            call_admin(&it.admin, "GET /in-service", "").is_ok(),
+        )
+    };
+    let stall = |gateways: &[Lone]| {
+        gateways.iter().for_each(Lone::freeze);
+        thread::sleep(Duration::from_millis(400));
+        gateways.iter().for_each(Lone::thaw);
+        thread::sleep(Duration::from_millis(200));
+    };
+    let chat = Chat::new(1, ENDLESS);
+    let mut stream = apis[0].open(&chat);
+    wait_until("the first to leave", || {
+        stall(&gateways[..1]);
+        passes(first) == (false, false)
+    });
+    assert_eq!(passes(second), (true, true));
+    for path in ["/health", "/health/cancels", "/in-service"] {
+        assert_eq!(apis[0].get(path).status, 200, "{path}");
+    }
+    apis[0].assert_answers(&Chat::new(1, 5));
+    chat.assert_begins_with(&stream.read_events(20).text);
+    assert_eq!(apis[0].cancel(&chat), 200);
+
+    wait_until("both to stay", || {
+        stall(&gateways);
+        gateways.iter().all(|it| passes(it) == (true, true))
+    });
+}
+
+#[test]
 fn a_table_that_is_not_yet_confirmed_takes_no_gateway_out() {
     let stage = Stage::with(Table::unconfirmed(""));
     for patient in two_patients(&stage) {
