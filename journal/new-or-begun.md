@@ -31,7 +31,7 @@ A client's `Last-Event-ID` is its word that its answer has begun. That word keep
 - A resume's later failure is an error event after a 200, where it was a status.
 - A resume that waits for a parser or a renderer gets no pings meanwhile, since the table cannot confirm it before its body is known.
 
-**What can still turn a resume away:** memory, and a table out of reach. So can [five open bugs](../docs/known-issues.md#a-gateway-turns-a-resume-away): a gateway that is stopping, a usage log whose buffer is full, a model whose renderer this gateway has never met, 512 connections for one answer, and 64 other bodies contending for IDs at once.
+**What can still turn a resume away:** memory, and a table out of reach. So could [five bugs, since mended](bugs/five-more-refusals-of-a-resume.md): a gateway that is stopping, a usage log whose buffer is full, a model whose renderer this gateway has never met, 512 connections for one answer, and 64 other bodies contending for IDs at once.
 
 **The judges.** The simulator lets no resume get `busy` or `too_large`, and `unavailable` in place of its 200 only for want of the table or in a drain. It demands that 200 within a second, and judges the wait after it as any stream's pause.
 Its seeds from 5,000,000,000,000 lose a zone while uploads congest the table and resumes wait for a parser. The outside check owes every resume its 200, whatever has befallen the workers. At first it put no limit on that resume's token beside a fault. It now judges that wait as a pause too.

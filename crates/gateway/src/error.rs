@@ -126,8 +126,6 @@ impl Error {
     pub(crate) const NEEDS_KEY: Self = Code::Conflict.because(
         "This request ID was used under API keys, and this gateway has none. Choose a new ID.",
     );
-    pub(crate) const CONTENDED: Self = Code::Unavailable
-        .because("This request ID has just come with another body too. Try again.");
     pub const FOREIGN_EVENT: Self =
         Code::Conflict.because("Last-Event-ID does not belong to this answer. Retry without it.");
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use baton_gateway::{Code, Error};
 use baton_protocol::{AdapterDigest, NameDigest};
-use baton_runtime::Mutex;
 use serde::Deserializer as _;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
+use tokio::sync::watch;
 
 use crate::Model;
 use crate::body::BodyLimit;
@@ -21,7 +21,7 @@ const FIRST_BYTES: usize = 512;
 /// A guess looks at so many fields with that name. A tool's schema may have some.
 const GUESSES_MAX: usize = 32;
 
-const NOT_READY: Error = Code::Unavailable
+pub(crate) const NOT_READY: Error = Code::Unavailable
     .because("No worker or no renderer of this model has answered yet. Try again later.");
 
 /// No worker has it. An answer that has begun has its own adapter, which takes its place.
@@ -29,7 +29,7 @@ const NO_ADAPTER: AdapterDigest = AdapterDigest(0);
 
 /// Clones share one list, which may be replaced at any time.
 #[derive(Clone, Default)]
-pub struct Catalog(Arc<Mutex<Arc<Listing>>>);
+pub struct Catalog(watch::Sender<Arc<Listing>>);
 
 #[derive(Clone)]
 pub struct CatalogEntry {
@@ -62,11 +62,16 @@ impl Catalog {
         adapters.sort_by(|a, b| a.name.cmp(&b.name));
         let namesakes = adapters.chunk_by(|a, b| a.name == b.name);
         entries.extend(namesakes.filter(|it| it.len() == 1).flatten().cloned());
-        *self.0.lock() = Arc::new(Listing { entries, is_complete });
+        self.0.send_replace(Arc::new(Listing { entries, is_complete }));
     }
 
     pub(crate) fn listing(&self) -> Arc<Listing> {
-        self.0.lock().clone()
+        self.0.borrow().clone()
+    }
+
+    /// Returns once that is no longer the latest listing.
+    pub(crate) async fn change_from(&self, listing: &Arc<Listing>) {
+        _ = self.0.subscribe().wait_for(|it| !Arc::ptr_eq(it, listing)).await;
     }
 }
 

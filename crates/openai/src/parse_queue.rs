@@ -112,6 +112,9 @@ pub(crate) enum WaitLimit {
     None,
 }
 
+/// A resume waits this long for its model or a renderer, as its stream would have waited for a worker.
+pub(crate) const RESUME_PATIENCE: Duration = Duration::from_secs(60);
+
 impl WaitLimit {
     pub(crate) async fn apply<T>(self, step: impl Future<Output = T>) -> Result<T, Error> {
         match self {

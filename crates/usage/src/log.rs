@@ -82,11 +82,6 @@ impl UsageLog {
         self.lines_waiting() >= self.0.lines_max
     }
 
-    /// Whether resumes must be refused too. They go on with running answers, so they have more room.
-    pub fn is_full_for_resumes(&self) -> bool {
-        self.lines_waiting() >= 2 * self.0.lines_max
-    }
-
     /// How many lines are not yet on disk.
     pub fn lines_waiting(&self) -> usize {
         let stored = self.lines_stored();

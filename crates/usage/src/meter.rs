@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::log::UsageLog;
-use crate::reading::{Connection, Origin, Request};
+use crate::reading::{Connection, Deposit, Origin, Request};
 
 /// Counts what is written to one client. Dropping it logs the end, if anything was written.
 pub struct Meter {
@@ -19,6 +19,7 @@ struct Rest {
     origin: Option<Origin>,
     outcome: &'static str,
     is_unlogged: bool,
+    deposit: Option<Deposit>,
 }
 
 impl Meter {
@@ -29,6 +30,7 @@ impl Meter {
             origin: None,
             outcome: "closed",
             is_unlogged: false,
+            deposit: None,
         };
         Self { connection: None, rest: Box::new(rest) }
     }
@@ -36,6 +38,12 @@ impl Meter {
     /// Says whether the answer is served without the ID table, so that only its own lines can bill it.
     pub fn unlogged(mut self, is_unlogged: bool) -> Self {
         self.rest.is_unlogged = is_unlogged;
+        self
+    }
+
+    /// Keeps `deposit` for as long as any of its lines wait in the buffer.
+    pub fn paid_with(mut self, deposit: Option<impl Send + Sync + 'static>) -> Self {
+        self.rest.deposit = deposit.map(|it| Box::new(it) as Deposit);
         self
     }
 
@@ -84,7 +92,8 @@ impl Meter {
         let mut places = request.skipped.clone();
         places[choice] = place;
         let places = places.into_iter().map(Into::into).collect();
-        let connection = |number| Connection { number, request, origin, places };
+        let _deposit = self.rest.deposit.take();
+        let connection = |number| Connection { number, request, origin, places, _deposit };
         self.connection = Some(self.rest.log.begin(connection));
     }
 }

@@ -27,12 +27,16 @@ pub struct Origin {
     pub class: &'static str,
 }
 
+/// Whatever pays for a connection's lines. It is dropped once the last has left the buffer.
+pub(crate) type Deposit = Box<dyn Send + Sync>;
+
 pub(crate) struct Connection {
     pub number: u64,
     pub request: Request,
     pub origin: Origin,
     /// For each choice, the place up to which it has been written.
     pub places: SmallVec<[AtomicU32; 1]>,
+    pub _deposit: Option<Deposit>,
 }
 
 /// A line that has yet to be spelt out, which is left to the log's own thread.

@@ -105,11 +105,15 @@ impl<'a> Excuses<'a> {
 
     /// Whether a resume may get `unavailable` in place of its 200. No fault of a worker is a reason.
     /// - promises.md: "While a gateway cannot reach"
-    /// - known-issues.md: "A resume gets `unavailable` from a gateway that is draining"
+    /// - deploying.md: "Last, it refuses resumes"
     pub(crate) fn may_refuse_a_resume(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
-        let drains = |it: &Fault| it.drains(gateway) && it.is_felt(&(ended..ended), CANCEL_LIMIT);
-        self.history.faults.iter().any(drains) || self.may_lack_the_table(record, connection)
+        let has_drained = |it: &Tenure| {
+            it.gateway == gateway
+                && it.drained_at.min(it.stopped_at) <= ended
+                && connection.sent <= it.during.end
+        };
+        self.history.tenures.iter().any(has_drained) || self.may_lack_the_table(record, connection)
     }
 
     fn may_lack_the_table(&self, record: &Record, connection: &Connection) -> bool {

@@ -35,6 +35,8 @@ pub(crate) struct Tenure {
     /// It started where the one before it had run.
     pub(crate) is_in_place: bool,
     pub(crate) during: Range<Duration>,
+    /// When its drain found nothing left to wait for.
+    pub(crate) drained_at: Duration,
     /// When it had drained, and set out to release its lease.
     pub(crate) stopped_at: Duration,
     /// When it gave its lease up for lost.
@@ -69,6 +71,7 @@ impl History {
             lease,
             is_in_place,
             during: at..never,
+            drained_at: never,
             stopped_at: never,
             lapsed_at: never,
             retired_at: never,

@@ -457,40 +457,62 @@ fn text_that_a_connection_may_hold_keeps_out_its_tenants_next_request_and_fails_
     }
 }
 
-mod known_issues {
-    use super::*;
+/// Of an answer that another gateway began.
+fn resume_at(gateway: &mut Lone) -> Chat {
+    let chat = chat("resumed", 1);
+    gateway.give_to_peer(&chat, "decode", (&[TokenId(1)], None));
+    Chat { resume_after: Some(Cursor::start(chat.key, chat.body).id()), ..chat }
+}
 
-    /// Of an answer that another gateway began.
-    fn resume_at(gateway: &mut Lone) -> Chat {
-        let chat = chat("resumed", 1);
-        gateway.give_to_peer(&chat, "decode", (&[TokenId(1)], None));
-        Chat { resume_after: Some(Cursor::start(chat.key, chat.body).id()), ..chat }
+fn send(gateway: &mut Lone, clients: std::ops::Range<u64>, chat: &Chat) {
+    for client in clients.map(ClientId) {
+        gateway.handle_request(Duration::ZERO, client, chat.clone(), Duration::ZERO);
     }
+}
 
-    fn send(gateway: &mut Lone, clients: std::ops::Range<u64>, chat: &Chat) {
-        for client in clients.map(ClientId) {
-            gateway.handle_request(Duration::ZERO, client, chat.clone(), Duration::ZERO);
-        }
-    }
+#[test]
+fn only_memory_limits_the_resumes_of_one_answer() {
+    let mut gateway = gateway_with_two_workers();
+    let resume = resume_at(&mut gateway);
+    send(&mut gateway, 0..513, &resume);
+    assert_eq!(told(&mut gateway, Code::Busy), [0; 0], "a resume was refused");
+}
 
-    #[test]
-    #[should_panic(expected = "a resume was refused")]
-    fn only_memory_limits_the_resumes_of_one_answer() {
-        let mut gateway = gateway_with_two_workers();
-        let resume = resume_at(&mut gateway);
-        send(&mut gateway, 0..513, &resume);
-        assert_eq!(told(&mut gateway, Code::Busy), [0; 0], "a resume was refused");
-    }
+#[test]
+fn a_resume_waits_behind_any_number_of_bodies_that_contend_for_ids() {
+    let mut gateway = gateway_with_two_workers();
+    let resume = resume_at(&mut gateway);
+    // The table has yet to judge the first body.
+    gateway.is_cut_off = true;
+    send(&mut gateway, 0..1, &Chat { key: resume.key, ..chat("other", 2) });
+    send(&mut gateway, 1..66, &resume);
+    assert_eq!(told(&mut gateway, Code::Unavailable), [0; 0], "a resume was refused");
+}
 
-    #[test]
-    #[should_panic(expected = "a resume was refused")]
-    fn a_resume_waits_behind_any_number_of_bodies_that_contend_for_ids() {
-        let mut gateway = gateway_with_two_workers();
-        let resume = resume_at(&mut gateway);
-        // The table has yet to judge the first body.
-        gateway.is_cut_off = true;
-        send(&mut gateway, 0..1, &Chat { key: resume.key, ..chat("other", 2) });
-        send(&mut gateway, 1..66, &resume);
-        assert_eq!(told(&mut gateway, Code::Unavailable), [0; 0], "a resume was refused");
-    }
+fn started(gateway: &mut Lone) -> Vec<u64> {
+    let updates = gateway.poll_updates();
+    updates.filter(|it| matches!(it.1, Update::Start(_))).map(|it| it.0.0).collect()
+}
+
+#[test]
+fn resumes_past_an_answers_places_take_them_in_turn_as_others_leave() {
+    let mut gateway = gateway_with_two_workers();
+    let resume = resume_at(&mut gateway);
+    send(&mut gateway, 0..516, &resume);
+    assert_eq!(started(&mut gateway), Vec::from_iter(0..512));
+    [512, 0, 1].into_iter().for_each(|it| gateway.handle_close(Duration::ZERO, ClientId(it)));
+    assert_eq!(started(&mut gateway), [513, 514]);
+}
+
+#[test]
+fn resumes_that_wait_for_their_id_count_against_memory() {
+    let mut gateway = gateway_with_two_workers().with_memory(400 << 10);
+    let resume = resume_at(&mut gateway);
+    gateway.is_cut_off = true;
+    send(&mut gateway, 0..1, &Chat { key: resume.key, ..chat("other", 2) });
+    send(&mut gateway, 1..1000, &resume);
+    assert!(!told(&mut gateway, Code::Busy).is_empty());
+    (1..1000).for_each(|it| gateway.handle_close(Duration::ZERO, ClientId(it)));
+    send(&mut gateway, 1000..1001, &resume);
+    assert_eq!(told(&mut gateway, Code::Busy), [0; 0]);
 }

@@ -260,21 +260,35 @@ fn a_stream_that_outlasts_the_drain_is_told_so_and_resumes_elsewhere() {
     assert!(chat.expected().starts_with(&(before.text + &after.text)));
 }
 
+#[test]
+fn a_draining_gateway_takes_a_resume() {
+    let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
+    let (api, chat) = (gateway.api(), Chat::new(1, ENDLESS));
+    let mut stream = api.open(&chat);
+    let resume = chat.resuming(&stream.read_events(2));
+    gateway.drain();
+    wait_until("its drain", || api.send(&Chat::new(1, 1)).reply().status == 503);
+    assert_eq!(api.send(&resume).reply().status, 200, "its resume was refused");
+}
+
+#[test]
+fn a_drain_waits_for_a_resume_that_has_come_from_another_gateway() {
+    let (etcd, _workers, mut gateway) = fleet_with_gateway("quillmark", "1h");
+    let other = Lone::start(&format!("gateway {}", etcd.flags()));
+    let (api, chat) = (gateway.api(), Chat::new(1, 100));
+    let start = other.ready_api().open(&chat).read_events(2);
+    let last = api.open(&Chat::new(1, ENDLESS));
+    gateway.drain();
+    wait_until("its drain", || api.send(&Chat::new(1, 1)).reply().status == 503);
+    let rest = api.open(&chat.resuming(&start));
+    drop(last);
+    assert_eq!(start.text + &rest.answer().text, chat.expected());
+    gateway.wait_for_exit();
+}
+
 mod known_issues {
     use super::*;
     use crate::support::frames::{DATA, END_HEADERS, END_STREAM, HEADERS, POST, frame};
-
-    #[test]
-    #[should_panic(expected = "its resume was refused")]
-    fn a_draining_gateway_takes_a_resume() {
-        let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
-        let (api, chat) = (gateway.api(), Chat::new(1, ENDLESS));
-        let mut stream = api.open(&chat);
-        let resume = chat.resuming(&stream.read_events(2));
-        gateway.drain();
-        wait_until("its drain", || api.send(&Chat::new(1, 1)).reply().status == 503);
-        assert_eq!(api.send(&resume).reply().status, 200, "its resume was refused");
-    }
 
     #[test]
     #[should_panic(expected = "it is still open")]

@@ -1,6 +1,8 @@
 //! Several models behind the same gateways.
 
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use baton_lab::fleet::{Node, call_admin};
 use serde_json::Value;
@@ -8,8 +10,8 @@ use tempfile::NamedTempFile;
 
 use crate::membership::{gateway_with, list};
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Gateway, Lone, baton, complaint, gateway, peers_up, start,
-    wait_until,
+    Answer, BATON, Chat, ENDLESS, Etcd, Gateway, Lone, Pending, baton, complaint, gateway,
+    peers_up, start, wait_until,
 };
 
 fn listed(gateway: Gateway) -> Vec<String> {
@@ -283,24 +285,76 @@ fn a_tenants_uploads_for_one_model_leave_it_room_for_another() {
     assert_uploads_leave_room_for_another_model(r#"{"model":"a","#);
 }
 
+/// An answer of the model `own`, whose client has read its start.
+struct BegunAnswer {
+    chat: Chat,
+    start: Answer,
+    first: Lone,
+    _others: [Lone; 2],
+    etcd: Etcd,
+}
+
+impl BegunAnswer {
+    /// With its model's workers.
+    fn beside_another_model() -> (Self, [Lone; 2]) {
+        let [etcd] = Etcd::cluster();
+        let first = Lone::start(&format!("gateway --name first {}", etcd.flags()));
+        let (_others, own) = (workers("other", &etcd.flags()), Self::workers(&etcd));
+        wait_until_served(&first, "own");
+        let chat = Chat::new(1, ENDLESS).of_model("own", 7);
+        let start = first.ready_api().open(&chat).read_events(2);
+        (Self { chat, start, first, _others, etcd }, own)
+    }
+
+    fn workers(etcd: &Etcd) -> [Lone; 2] {
+        workers("own", &format!("{} --served-model-name own --model-seed 7", etcd.flags()))
+    }
+
+    /// Returns when a refusal would long have come.
+    fn resume_at_a_new_gateway(&self) -> (Lone, Pending) {
+        let gateway = Lone::start(&format!("gateway --name second {}", self.etcd.flags()));
+        let pending = gateway.ready_api().send(&self.chat.resuming(&self.start));
+        sleep(Duration::from_secs(2));
+        (gateway, pending)
+    }
+
+    fn assert_goes_on(&self, pending: Pending) {
+        let mut reply = pending.reply();
+        assert_eq!(reply.status, 200, "its resume was refused");
+        self.chat.assert_begins_with(&(self.start.text.clone() + &reply.read_events(20).text));
+    }
+}
+
+#[test]
+fn a_resume_waits_for_a_model_that_its_gateway_has_yet_to_meet() {
+    let (begun, own) = BegunAnswer::beside_another_model();
+    own.iter().for_each(Lone::freeze);
+    let (_gateway, pending) = begun.resume_at_a_new_gateway();
+    own.iter().for_each(Lone::thaw);
+    begun.assert_goes_on(pending);
+}
+
+#[test]
+fn a_resume_waits_for_a_model_whose_workers_have_all_left_the_list() {
+    let (begun, mut own) = BegunAnswer::beside_another_model();
+    own.iter().for_each(Lone::drain);
+    own.iter_mut().for_each(Lone::wait_for_exit);
+    wait_until("the list", || listed(begun.first.api()) == ["baton-fake"]);
+    let (_gateway, pending) = begun.resume_at_a_new_gateway();
+    let _own = BegunAnswer::workers(&begun.etcd);
+    begun.assert_goes_on(pending);
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "its resume was refused")]
-    fn a_resume_waits_for_a_model_that_its_gateway_has_yet_to_meet() {
-        let [etcd] = Etcd::cluster();
-        let start_gateway =
-            |name: &str| Lone::start(&format!("gateway --name {name} {}", etcd.flags()));
-        let (first, _others) = (start_gateway("first"), workers("other", &etcd.flags()));
-        let own =
-            workers("own", &format!("{} --served-model-name own --model-seed 7", etcd.flags()));
-        wait_until_served(&first, "own");
-        let chat = Chat::new(1, ENDLESS).of_model("own", 7);
-        let resume = chat.resuming(&first.ready_api().open(&chat).read_events(2));
+    #[should_panic(expected = "it has no status line")]
+    fn a_resume_has_its_200_before_its_gateway_has_met_its_model() {
+        let (begun, own) = BegunAnswer::beside_another_model();
         own.iter().for_each(Lone::freeze);
-        let second = start_gateway("second");
-        assert_eq!(second.ready_api().send(&resume).reply().status, 200, "its resume was refused");
+        let (_gateway, pending) = begun.resume_at_a_new_gateway();
+        assert!(pending.has_ended(), "it has no status line");
     }
 
     #[test]

@@ -449,21 +449,37 @@ fn sigquit_to_baton_up_ends_each_open_connection_in_the_log() {
     assert_eq!(logs.total()["answer_tokens"], read);
 }
 
+#[test]
+fn resumes_are_served_however_full_the_usage_logs_buffer_is() {
+    let logs = Logs::new();
+    symlink("/dev/full", logs.path()).unwrap();
+    let (_node, api, _fleet) = lone_gateway(&format!("--usage-log-buffer 10 {}", logs.flag()));
+    let chat = Chat::new(1, 5);
+    let resume = chat.header("last-event-id", &api.ask(&chat).event_ids[0].0);
+    for _ in 0..100 {
+        assert_eq!(api.ask(&resume).ending, "length", "a resume was refused");
+    }
+}
+
+#[test]
+fn the_lines_of_resumes_that_a_full_log_cannot_store_count_against_their_tenants_memory() {
+    let logs = Logs::new();
+    symlink("/dev/full", logs.path()).unwrap();
+    let flags = format!("--memory-mib 16 --usage-log-buffer 10 {}", logs.flag());
+    let (node, api, _fleet) = lone_gateway(&flags);
+    let chat = Chat::new(1, 5);
+    let resume = chat.header("last-event-id", &api.ask(&chat).event_ids[0].0);
+    let served = (0..5000).take_while(|_| api.ask(&resume).ending == "length").count();
+    assert!(served > 1000, "only {served} were served");
+    assert_eq!(api.ask(&resume).ending, "busy");
+
+    fs::remove_file(logs.path()).unwrap();
+    signal(node.pid, Signal::HUP).unwrap();
+    wait_until("its memory", || api.ask(&resume).ending == "length");
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a resume was refused")]
-    fn resumes_are_served_however_full_the_usage_logs_buffer_is() {
-        let logs = Logs::new();
-        symlink("/dev/full", logs.path()).unwrap();
-        let (_node, api, _fleet) = lone_gateway(&format!("--usage-log-buffer 10 {}", logs.flag()));
-        let chat = Chat::new(1, 5);
-        let resume = chat.header("last-event-id", &api.ask(&chat).event_ids[0].0);
-        for _ in 0..100 {
-            assert_eq!(api.ask(&resume).ending, "length", "a resume was refused");
-        }
-    }
 
     #[test]
     #[should_panic(expected = "only the second was billed")]

@@ -38,7 +38,7 @@ impl Gateway {
         if self.quotas.limit_of(chat.tenant).is_none()
             || chat.stage() == Stage::Begun
             || self.request_with(chat.key).is_some_and(Request::has_begun)
-            || self.check_open(now, chat.key).is_err()
+            || self.check_open(now, chat.key, Stage::New).is_err()
         {
             return self.open_request(now, arrival);
         }
@@ -77,7 +77,8 @@ impl Gateway {
         let (claim, refusal) =
             (Claim::of(&arrival.chat), refusal.filter(|_| begun != Some(arrival.chat.body)));
         self.let_go(now, arrival, |gateway, now, arrival| match refusal {
-            None => gateway.open_request(now, arrival),
+            // Another body may have taken its ID meanwhile.
+            None => gateway.open_in_turn(now, arrival, Self::open_request),
             Some(error) => gateway.updates.push((client, Update::Failed(error))),
         });
         self.release_unless_open(&claim);

@@ -163,7 +163,7 @@ impl Api {
             }
         };
         let Parsed { model, ask, prompt, digest, plan, waited } = parsed;
-        self.check_usage_log(head)?;
+        let lines = self.find_room_in_usage_log(head, connection.memory())?;
 
         let choices_per_prompt = plan.as_ref().map_or(1, |it| it.choices.into());
         let images = choices_per_prompt * ask.sampling.image_bytes();
@@ -231,7 +231,7 @@ impl Api {
         };
         early.into_iter().for_each(Listener::hand_over);
         let meter = self.usage_log.as_ref().zip(usage).map(|(log, usage)| Meter::new(log, usage));
-        let meter = meter.map(|it| it.unlogged(unlogged.is_some()));
+        let meter = meter.map(|it| it.unlogged(unlogged.is_some()).paid_with(lines));
         if meter.is_some() || self.keys.has_limit(tenant) {
             answer.count(meter, &skipped, &connection.socket);
         }

@@ -4,10 +4,10 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::{Began, Code, Error};
+use baton_gateway::{Began, Code, Error, Stage};
 use baton_protocol::table::Id;
-use baton_protocol::{BodyDigest, RequestKey};
-use baton_runtime::awake_now;
+use baton_protocol::{BodyDigest, CONTEXT_TOKENS_MAX, RequestKey};
+use baton_runtime::{awake_now, awake_timeout};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -15,10 +15,12 @@ use super::Api;
 use super::head::Generate;
 use super::listener::Listener;
 use super::parsed::Parsed;
-use crate::body::{self, Buffer, RequestBody};
+use crate::body::{self, BodyLimit, Buffer, RequestBody};
+use crate::catalog::{Listing, NOT_READY};
 use crate::dialect::{mended, seems_batch};
 use crate::encode::PromptEncoder;
 use crate::limits::{Connection, Lease};
+use crate::parse_queue::RESUME_PATIENCE;
 use crate::vllm::Vllm;
 use crate::{Encoder, Model};
 
@@ -85,7 +87,11 @@ impl Api {
         }
         let mut lease = connection.memory().lease(Some(head.tenant), 0)?;
         head.serving = Some(connection.serve(head.tenant)?);
-        let limit = self.catalog.listing().body_limit();
+        let limit = match head.stage() {
+            Stage::New => self.catalog.listing().body_limit(),
+            // This gateway may have yet to meet its model.
+            Stage::Begun => BodyLimit::for_context(CONTEXT_TOKENS_MAX),
+        };
         let first = mem::take(&mut head.first_chunk);
         let on_start = |start: &[u8], lease: &mut Lease| self.count_upload(head, start, lease);
         let bytes =
@@ -118,13 +124,37 @@ impl Api {
         permitted
     }
 
-    /// Finds the model that the body names, and notes it in the head.
+    /// Finds the model that the body names, and notes it in the head. A resume waits for one that this gateway
+    /// has yet to meet.
     pub(super) async fn choose_model(
         &self,
         head: &mut Generate,
         bytes: &Arc<Buffer>,
     ) -> Result<Arc<Model>, Error> {
-        let listing = self.catalog.listing();
+        loop {
+            let listing = self.catalog.listing();
+            let chosen = self.choose_from(listing.clone(), head, bytes).await;
+            let may_yet_come = |error: &Error| {
+                // A model is on no list while all its workers restart. The table's word shows that it was there.
+                let is_unlisted = [Error::NO_SUCH_MODEL, Error::MODEL_GONE].contains(error);
+                *error == NOT_READY || (is_unlisted && head.began.is_some())
+            };
+            if head.stage() == Stage::New || !chosen.as_ref().is_err_and(may_yet_come) {
+                return chosen;
+            }
+            let left = RESUME_PATIENCE.saturating_sub(head.waited());
+            if Box::pin(awake_timeout(left, self.catalog.change_from(&listing))).await.is_err() {
+                return chosen;
+            }
+        }
+    }
+
+    async fn choose_from(
+        &self,
+        listing: Arc<Listing>,
+        head: &mut Generate,
+        bytes: &Arc<Buffer>,
+    ) -> Result<Arc<Model>, Error> {
         let began = head.began;
         let entry = match listing.choose_at_once(bytes).filter(|_| began.is_none()) {
             Some(entry) => entry?.clone(),

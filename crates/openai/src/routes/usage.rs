@@ -10,18 +10,26 @@ use super::Api;
 use super::head::Generate;
 use crate::Model;
 use crate::dialect::Ask;
+use crate::limits::{Lease, Memory};
+
+/// A connection's first and last lines in the buffer, and its bill in the ID table's client.
+const LINES_BYTES: usize = 1 << 10;
 
 impl Api {
-    /// Refuses a request whose lines the log has no room for.
-    pub(super) fn check_usage_log(&self, head: &Generate) -> Result<(), Error> {
-        let is_full = match head.stage() {
-            Stage::Begun => UsageLog::is_full_for_resumes,
-            Stage::New => UsageLog::is_full,
-        };
-        if self.usage_log.as_ref().is_some_and(is_full) {
-            Err(Error::USAGE_LOG_FULL)
-        } else {
-            Ok(())
+    /// While the log is full, a new request is refused, and a resume's lines count against its tenant's memory.
+    pub(super) fn find_room_in_usage_log(
+        &self,
+        head: &Generate,
+        memory: &Memory,
+    ) -> Result<Option<Lease>, Error> {
+        if !self.usage_log.as_ref().is_some_and(UsageLog::is_full) {
+            return Ok(None);
+        }
+        match head.stage() {
+            Stage::New => Err(Error::USAGE_LOG_FULL),
+            Stage::Begun => {
+                memory.lease_for(Some(head.tenant), head.model_key, LINES_BYTES).map(Some)
+            }
         }
     }
 

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::allowed::TOKENIZERS;
 use super::fields::{self, Draft};
 use crate::dialect::options::TOO_LONG;
-use crate::parse_queue::WaitLimit;
+use crate::parse_queue::{RESUME_PATIENCE, WaitLimit};
 use crate::tenant_queues::TenantQueues;
 
 /// Renders under way, in all and in one tenant's queue. There a heavy one counts as several, so that
@@ -34,9 +34,6 @@ const SHARED_RENDERS: usize = 12;
 /// Leaves time to say `busy` within 2 s.
 const RENDER_WAIT_MAX: Duration = Duration::from_millis(1500);
 const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
-
-/// A resume asks again for this long, as its stream would have waited for a worker.
-const RESUME_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A server that has taken this long is no longer waited for alone: the next is asked too.
 pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(400);

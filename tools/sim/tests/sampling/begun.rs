@@ -141,7 +141,7 @@ fn its_own_refusals_do_not_keep_a_gateway_from_ending_its_drain() {
         fleet.restart_decodes();
         fleet.gateways.get_mut("g0").unwrap().drain();
         for _ in 0..seconds {
-            fleet.rest("g0", &start).assert_failed_with("stopping");
+            fleet.whole("g0", &start.chat).assert_failed_with("stopping");
             fleet.run(SECOND);
         }
         assert!(fleet.gateways["g0"].is_idle(), "it stays, with {} nodes", nodes.len());
