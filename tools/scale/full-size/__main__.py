@@ -72,7 +72,8 @@ def take_part(nodes: Nodes, args: argparse.Namespace) -> int:
                 Thread(target=take_step, args=(step, at, args.start_at, file), daemon=True).start()
         # The last samples show the pools once the clients have gone.
         time.sleep(max(0, args.start_at + duration + drain + 6 - time.time()))
-        return int(any([generator.wait() for generator in generators]))
+        codes = [generator.wait() for generator in generators]
+        return int(any(codes))
 
 
 def report(fleet: Fleet, name: str) -> None:

@@ -27,7 +27,7 @@ def read(host: Host, name: str) -> list[Line]:
 def merge(fleet: Fleet, hosts: list[Host], name: str, marks: list[str], *flags: str) -> str:
     """The report of those hosts' generators of that name."""
     command = [fleet.program, "bench", "merge", *flags, *(f"--mark={it}" for it in marks)]
-    return subprocess.run([*command, *files(hosts, f"{name}.bench")], stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run([*command, *files(hosts, f"{name}.bench")], stdout=subprocess.PIPE, text=True, check=False).stdout
 
 
 def merged(fleet: Fleet, hosts: list[Host], name: str, marks: list[str]) -> Line:
