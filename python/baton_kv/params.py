@@ -23,7 +23,7 @@ LOGGED = "baton_logged"
 # Baton's own worker sends these too.
 WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample", "baton_holder", "baton_wait_ms"}
 WORKERS_KEYS |= {"baton_stream", "baton_tenant", "baton_pauses", "baton_yields_to"}
-WORKERS_KEYS |= {"baton_batch", "baton_weight", "baton_promise", LOGGED}
+WORKERS_KEYS |= {"baton_batch", "baton_weight", "baton_promise", "baton_cache_salt", LOGGED}
 
 # Of the ids of the requests that come over the engine link. A client may choose such an id too.
 JOB_PREFIX = "baton-job-"
@@ -45,6 +45,8 @@ class Wanted:
     promise: int | None = None
     # The adapter that it has computed them with.
     adapter: object = None
+    # The `cache_salt` that is in their names, if that may not be this request's.
+    cache_salt: str | None = None
 
 
 @dataclass
@@ -85,7 +87,9 @@ def read_wanted(params: dict[str, Any], ranks: int) -> Wanted:
     sources, salt = params.get("baton_agents", []), params.get("baton_salt", "")
     if _are_addresses(sources, ranks) and _fits(SALT, salt):
         cut, promise = _count(params.get("baton_cut")), _count(params.get("baton_promise"))
-        return Wanted(sources, salt, cut, promise, params.get("baton_adapter"))
+        cache_salt = params.get("baton_cache_salt")
+        cache_salt = cache_salt if _fits(SALT, cache_salt) else None
+        return Wanted(sources, salt, cut, promise, params.get("baton_adapter"), cache_salt)
     return Wanted([], "")
 
 

@@ -14,6 +14,7 @@ from vllm.v1.request import Request
 from baton_kv import engine as orders
 from baton_kv.cached import Cached, label, label_blocks_of
 from baton_kv.chunks import Chunks
+from baton_kv.pauses import Pauses
 from baton_kv.secret import proofs
 
 BLOCKS = 120
@@ -79,6 +80,19 @@ def test_prompts_take_turns_by_chunks_of_any_size_and_are_handed_off_right(
             assert decode.answer(prompt, salt=request.cache_salt, **handle) == decode.plainly(
                 prompt
             )
+
+
+def test_a_stream_moves_though_its_salt_named_a_block_that_it_has_since_filled() -> None:
+    with engines(2, SHAPES["full"]) as [old, new]:
+        wanted = old.plainly(prompt := text(15), 3 * BLOCK)
+        label_blocks_of(request := old.add(prompt, 3 * BLOCK, "0" * 32))
+        while request.num_output_tokens < 2 * BLOCK:
+            old.step()
+        handle = old.connector.hand_off(request)
+        old.finish(request)
+        new.connector._pauses, logged = Pauses(), handle["baton_cut"] + 1 - len(prompt)
+        answer = new.answer(prompt + wanted[:logged], 4, salt="1" * 32, **handle)
+        assert (answer, new.computed[new.last]) == (wanted[logged : logged + 4], 4)
 
 
 def test_streams_that_are_held_make_no_token_and_then_go_on_right(prefill: Attached) -> None:
