@@ -267,6 +267,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [One page protocol, under faults](one-page-protocol.md)
 - [Data-parallel ranks, MLA and drafters](ranks-and-drafters.md)
 - [A draining worker hands its cache on](a-draining-worker-hands-its-cache-on.md)
+- [A hand-over in pieces](a-hand-over-in-pieces.md)
 
 ## Bugs
 

@@ -520,6 +520,12 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [One decode kept every conversation](one-decode-kept-every-conversation.md)
 - [A lost stream's resume got `busy`](a-lost-streams-resume-got-busy.md)
 - [Rows that shift in an upgrade](rows-that-shift-in-an-upgrade.md)
+- [A drain froze a worker whose host memory was full](a-drain-froze-its-worker.md)
+- [A successor evicted the newest conversations first](a-successor-evicted-the-newest-first.md)
+- [A gateway's restart cut a hand-over short](a-gateways-restart-cut-a-hand-over-short.md)
+- [A hand-over broke a seal that nobody had touched](a-hand-over-broke-a-seal.md)
+- [In a grid, caches went to old workers](caches-went-to-old-workers-in-a-grid.md)
+- [A stream with a short prompt could not migrate](a-stream-with-a-short-prompt-could-not-migrate.md)
 - [Gateway: a resume got `busy` or `unavailable`](gateway-resume-got-busy-or-unavailable.md)
 - [ID table: a burst of resumes made a gateway lose a healthy table](id-table-burst-of-resumes-lost-a-healthy-table.md)
 - [Gateway: its own pause gave uploads a 400](gateway-pause-gave-uploads-a-400.md)

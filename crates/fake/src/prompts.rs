@@ -253,7 +253,8 @@ impl Prompts {
             }
             if is_whole {
                 if let Some(&last) = pages.last().filter(|&&it| !cache.is_full(it)) {
-                    cache.offer(last, prompt.blocks[pages.len() - 1]);
+                    let slots = prompt.sequence.tokens() % PAGE_TOKENS;
+                    cache.offer(last, prompt.blocks[pages.len() - 1], slots);
                 }
                 events.push((job, Event::Staged { cached_tokens, handle: shelf.handle(promise) }));
                 staged.extend(self.prompts.remove(&job));

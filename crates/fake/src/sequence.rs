@@ -128,12 +128,13 @@ impl Sequence {
     ) -> Option<Live> {
         let is_right = tokens <= self.tokens() && blocks.len() == pages_for(tokens);
         let full = &self.pages()[..is_right.then_some(tokens / PAGE_TOKENS)?];
-        name(cache, full, blocks)?;
+        name(cache, full, blocks, tokens)?;
         let last = match blocks.get(full.len()) {
             Some(&block) => cache.snapshot(self.pages()[full.len()], block)?,
             None => Live::default(),
         };
-        last.pages().iter().for_each(|&copy| cache.offer(copy, blocks[full.len()]));
+        let slots = tokens % PAGE_TOKENS;
+        last.pages().iter().for_each(|&copy| cache.offer(copy, blocks[full.len()], slots));
         let mut pins = cache.share(full);
         pins.append(last);
         Some(pins)
@@ -185,7 +186,7 @@ impl Suspended {
     ) -> Option<Live> {
         let is_right = tokens <= self.summary.tokens && blocks.len() == pages_for(tokens);
         let pins = cache.pin_all(&self.pages[..is_right.then_some(blocks.len())?])?;
-        if name(cache, pins.pages(), blocks).is_some() {
+        if name(cache, pins.pages(), blocks, tokens).is_some() {
             return Some(pins);
         }
         cache.pool.release(pins);
@@ -201,18 +202,25 @@ impl Suspended {
     ) {
         let end = first.saturating_add(blocks.len()).min(self.summary.tokens / PAGE_TOKENS);
         if let Some(pins) = self.pages.get(first..end).and_then(|it| cache.pin_all(it)) {
-            name(cache, pins.pages(), blocks);
+            name(cache, pins.pages(), blocks, (end - first) * PAGE_TOKENS);
             cache.pool.release(pins);
             self.pages[end..].iter().for_each(|&page| cache.pool.discard(page));
         }
     }
 }
 
-/// Seals pages that steps have written, and lets each be found. None if one has another name.
-fn name(cache: &mut Cache<impl Memory>, pages: &[Page], blocks: &[BlockHash]) -> Option<()> {
-    for (&page, &block) in pages.iter().zip(blocks) {
+/// Seals pages that steps have written, and lets each be found. The names stand for their first `tokens`.
+/// None if one has another name.
+fn name(
+    cache: &mut Cache<impl Memory>,
+    pages: &[Page],
+    blocks: &[BlockHash],
+    tokens: usize,
+) -> Option<()> {
+    for ((&page, &block), start) in pages.iter().zip(blocks).zip((0..).step_by(PAGE_TOKENS)) {
         if cache.find(block) != Some(page) {
-            cache.seal(page, block).then(|| cache.offer(page, block))?;
+            let slots = (tokens - start).min(PAGE_TOKENS);
+            cache.seal(page, block).then(|| cache.offer(page, block, slots))?;
         }
     }
     Some(())

@@ -68,9 +68,9 @@ impl Gateways {
         self.tell_all(&Reply::Draining, send);
     }
 
-    /// The one that has been linked for longest.
-    pub fn oldest(&self) -> Option<CallerId> {
-        self.callers.keys().next().copied()
+    /// Each of them once: from that one on in the order in which they linked, and then the earlier ones.
+    pub fn in_turn_from(&self, first: CallerId) -> impl Iterator<Item = CallerId> {
+        self.callers.range(first..).chain(self.callers.range(..first)).map(|(&caller, _)| caller)
     }
 
     pub fn is_draining(&self) -> bool {

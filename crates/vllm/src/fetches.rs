@@ -240,7 +240,7 @@ impl Fetches {
             Reply::Counted { attempt, pages } => {
                 self.told(attempt, |it| it.truncate(pages as usize))
             }
-            Reply::Listed { attempt, blocks } => self.told(attempt, |it| *it = blocks),
+            Reply::Listed { attempt, blocks, .. } => self.told(attempt, |it| *it = blocks),
             // The wait for its pages to be computed is over, and was none of the transfer's time.
             Reply::Accepted { attempt, .. } => {
                 if let Some((_, fetch)) = self.open.get_mut(&attempt)
@@ -396,10 +396,15 @@ impl Fetches {
         self.waiting.values().map(wake_at).chain(sweep_at).min()
     }
 
+    /// The fetch whose source has been asked which pages it has, under that name.
+    pub(crate) fn asked_as(&self, attempt: AttemptId) -> Option<Id> {
+        self.waiting.iter().find(|it| it.1.extent == Extent::Asked(attempt)).map(|it| *it.0)
+    }
+
     /// The source has said which pages it has.
     fn told(&mut self, attempt: AttemptId, set_names: impl FnOnce(&mut Vec<BlockHash>)) {
-        let asked = self.waiting.iter_mut().find(|it| it.1.extent == Extent::Asked(attempt));
-        let Some((&id, fetch)) = asked else { return };
+        let Some(id) = self.asked_as(attempt) else { return };
+        let fetch = self.waiting.get_mut(&id).expect("it is waiting");
         set_names(&mut fetch.names);
         fetch.extent = Extent::All(None);
         if fetch.names.is_empty() {

@@ -20,6 +20,7 @@ mod cache_copy;
 mod claims;
 pub mod engine;
 mod fetches;
+mod listings;
 pub mod peers;
 mod prefixes;
 mod promises;

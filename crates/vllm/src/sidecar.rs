@@ -19,9 +19,10 @@ use serde_json::{Value, json};
 
 use crate::action::Action;
 use crate::asks::{Ask, Asks};
-use crate::cache_copy::{CacheCopy, Listings};
+use crate::cache_copy::CacheCopy;
 use crate::engine::{Answer, Holder, Id, Order};
 use crate::fetches::{ENGINE, Extent, Fetches, Outcome};
+use crate::listings::Listings;
 use crate::prefixes::{LOADER, Prefixes, Rest, Wanted};
 use crate::source::Source;
 
@@ -213,13 +214,15 @@ impl<M: Memory> Sidecar<M> {
                 self.outbox.reply(caller, Reply::Counted { attempt, pages });
             }
             Call::ListPages { attempt, pages, is_first } => {
-                let blocks =
-                    self.listings.next(caller, (pages, is_first), (&self.cache, &self.host));
-                self.outbox.reply(caller, Reply::Listed { attempt, blocks });
+                let tiers = (&mut self.cache, &mut self.host);
+                let (blocks, newer) = self.listings.next(caller, (pages as usize, is_first), tiers);
+                let newer = Some(newer as u32);
+                self.outbox.reply(caller, Reply::Listed { attempt, blocks, newer });
             }
             Call::TakeCache(offer) => {
                 let order = (caller, offer.addresses, offer.time_max);
-                self.cache_copy.begin(now, order, (&self.cache.pool, &self.host), &mut self.outbox);
+                let tiers = (&mut self.cache.pool, &mut self.host);
+                self.cache_copy.begin(now, order, tiers, &mut self.outbox);
             }
             Call::Abort(attempt) => self.cancel(|owner| owner == Owner { caller, attempt }),
             Call::Discard(names) => names.into_iter().for_each(|name| self.cache.discard(name)),
@@ -230,13 +233,16 @@ impl<M: Memory> Sidecar<M> {
 
     pub fn hang_up(&mut self, caller: CallerId) {
         self.cancel(|owner| owner.caller == caller);
-        self.listings.hang_up(caller);
+        self.listings.hang_up(caller, &mut self.cache.pool, &mut self.host);
     }
 
     /// From a sidecar that this one has dialled.
     pub fn reply(&mut self, now: Duration, from: &str, mut reply: Reply) {
-        if let Reply::Listed { blocks, .. } = &mut reply {
-            self.cache_copy.listed(blocks, (&self.cache, &self.host));
+        if let Reply::Listed { attempt, blocks, newer } = &mut reply
+            && let Some(id) = self.fetches.asked_as(*attempt)
+        {
+            let batch = (id, blocks, newer.unwrap_or(0) as usize);
+            self.cache_copy.listed(batch, (&mut self.cache, &mut self.host));
         }
         self.fetches.reply(now, from, reply, &mut self.incoming);
         self.settle(now);
@@ -432,10 +438,10 @@ impl<M: Memory> Sidecar<M> {
         self.prefixes.advance(now, &mut self.fetches);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         while let Some(answer) = self.prefixes.poll_answer(&mut self.fetches) {
-            let answer = self.cache_copy.take(answer, &mut cache.pool, &mut self.fetches);
+            let answer = self.cache_copy.take(answer, &mut self.fetches);
             self.fetches.actions.extend(answer.map(Action::Answer));
         }
-        if self.cache_copy.advance(now, (&cache.pool, host), &mut self.fetches, outbox) {
+        if self.cache_copy.advance(now, (cache, host), &mut self.fetches, outbox) {
             self.fetches.advance(now, incoming, &mut cache.pool, outbox);
         }
         outbox.counters.count_free_pages(now, cache.pool.counts().free);

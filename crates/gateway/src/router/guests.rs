@@ -133,7 +133,7 @@ impl Router {
     }
 
     /// Its first welcome is on the way.
-    fn is_dialling(&self, worker: NodeId) -> bool {
+    pub(super) fn is_dialling(&self, worker: NodeId) -> bool {
         self.links.get(worker).is_some_and(|it| it.node.pool_tokens.is_none() && !it.has_failed())
     }
 

@@ -10,7 +10,7 @@ mod replies;
 use std::time::Duration;
 
 pub use self::calls::Call;
-pub use self::directory::{CacheOffer, DIRECTORY_FROM_TOKENS, Entry, Location};
+pub use self::directory::{CacheOffer, DIRECTORY_FROM_TOKENS, Entry, Location, NEXT_TURN_WITHIN};
 pub use self::info::{Capabilities, WorkerInfo};
 pub use self::load::{BatchLoad, Load, Turn};
 pub use self::orders::{

@@ -208,7 +208,7 @@ pub enum Reply {
     /// To a [`crate::Call::TakeCache`]. It is true even if the time or the room ran out.
     #[n(55)]
     CacheCopied(#[n(0)] bool),
-    /// To a [`crate::Call::ListPages`]. With none, the list has ended.
+    /// To a [`crate::Call::ListPages`]. With fewer than were asked for, the list has ended.
     #[n(56)]
     Listed {
         #[n(0)]
@@ -216,7 +216,13 @@ pub enum Reply {
         #[serde(with = "packed")]
         #[cbor(n(1), with = "packed")]
         blocks: Vec<BlockHash>,
+        /// How many of the first have been used since the list began. The rest are older than all before them.
+        #[n(2)]
+        newer: Option<u32>,
     },
+    /// To a [`crate::Call::TakeCache`] that it has not refused. [`Reply::CacheCopied`] follows.
+    #[n(57)]
+    CopyingCache,
 }
 
 impl Reply {

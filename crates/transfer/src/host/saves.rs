@@ -65,7 +65,7 @@ impl Saves {
                 let next = published[position..].iter().take(NAMES_PER_PREFETCH);
                 next.filter_map(|&it| cache.name_of(it)).for_each(|it| store.index.prefetch(it));
             }
-            let Some(block) = cache.name_of(page).filter(|_| cache.is_full(page)) else { continue };
+            let Some(block) = cache.name_if_full(page) else { continue };
             let copy = store.find(block).map(|place| store.pin(place));
             if copy.is_none() {
                 self.waiting.push_back(page);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod host_memory;
+mod listings;
 mod pages;
 mod parking;
 
