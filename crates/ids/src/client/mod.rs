@@ -281,6 +281,11 @@ impl Client {
         self.shards[run.shard()].runs.append(run, tokens, logprobs, finish, delivered);
     }
 
+    /// Has what was just appended leave before the next batch, unless the table is behind.
+    pub fn hurry(&mut self, run: RunId) {
+        self.shards[run.shard()].runs.hurry(run);
+    }
+
     /// Begins to load what the run's next append will write.
     pub fn prefetch(&self, run: RunId) {
         self.shards[run.shard()].runs.prefetch(run.slot);

@@ -130,12 +130,14 @@ pub(super) struct Runs {
     free: Vec<Slot>,
     /// Those that have had something to send, each once.
     queue: VecDeque<Slot>,
+    /// So many at its front have a token that should not wait for the next batch.
+    hurried: usize,
 }
 
 /// Slots.
 impl Runs {
     pub(super) fn new(shard: u16) -> Self {
-        Self { shard, by_slot: Vec::new(), free: Vec::new(), queue: VecDeque::new() }
+        Self { shard, by_slot: Vec::new(), free: Vec::new(), queue: VecDeque::new(), hurried: 0 }
     }
 
     fn at(&mut self, Slot(slot): Slot) -> &mut Run {
@@ -201,6 +203,14 @@ impl Runs {
         }
     }
 
+    /// Moves the run that has just joined the queue to its front.
+    pub(super) fn hurry(&mut self, id: RunId) {
+        if self.queue.back() == Some(&id.slot) && self.hurried < self.queue.len() {
+            self.queue.rotate_right(1);
+            self.hurried += 1;
+        }
+    }
+
     pub(super) fn end(&mut self, id: RunId) {
         if self.is_heeded(id) {
             self.at(id.slot).stop(State::Ended);
@@ -220,14 +230,20 @@ impl Runs {
         !self.queue.is_empty()
     }
 
-    /// Takes appends for one command, from each run in turn. None if those runs have ended since.
-    pub(super) fn pack(&mut self) -> Option<(Appends, Vec<Sent>)> {
-        let count = self.queue.len().min(COMMAND_BYTES / APPEND_BYTES_USUAL);
+    pub(super) fn hurried(&self) -> usize {
+        self.hurried
+    }
+
+    /// Takes appends for one command, from each run in turn, for so many turns at most. None if those runs have ended since.
+    pub(super) fn pack(&mut self, mut turns: usize) -> Option<(Appends, Vec<Sent>)> {
+        let count = turns.min(self.queue.len()).min(COMMAND_BYTES / APPEND_BYTES_USUAL);
         let mut appends = Appends(Vec::with_capacity(count * APPEND_BYTES_USUAL));
         let mut sent = Vec::with_capacity(count);
         while appends.0.len() < COMMAND_BYTES
+            && turns > 0
             && let Some(slot) = self.queue.pop_front()
         {
+            (turns, self.hurried) = (turns - 1, self.hurried.saturating_sub(1));
             self.queue.get(PREFETCH_DISTANCE).inspect(|&&it| self.prefetch(it));
             let run = &mut self.by_slot[slot.0 as usize];
             if run.has_unsent() {

@@ -20,6 +20,10 @@ const BATCH_COMMANDS_MAX: usize = 1024;
 const BATCH_INTERVAL_PER_HOLD: Duration = Duration::from_micros(20);
 const BATCH_INTERVAL_MAX: Duration = Duration::from_millis(16);
 
+/// First tokens leave in an extra batch, this long after the last one at the earliest. No other token goes with
+/// them: a full batch costs a write to each client's connection, which all shards' share only while they keep in step.
+const EXTRA_BATCH_AFTER: Duration = Duration::from_millis(4);
+
 /// While so many commands of appends have no outcome, or so many bytes, further tokens wait and merge.
 const APPENDS_PENDING_MAX: usize = 128;
 const APPENDED_BYTES_PENDING_MAX: usize = 2 << 20;
@@ -85,7 +89,9 @@ pub(super) struct Session<T> {
     /// How many of them have been sent by `route`.
     sent: usize,
     route: Option<Route>,
+    /// When the last regular batch left, and the last extra one.
     sent_at: Duration,
+    extra_at: Duration,
     /// The least time from one batch to the next.
     interval: Duration,
     /// It takes no appends after the start of this, until its end.
@@ -116,6 +122,7 @@ impl<T> Session<T> {
             sent: 0,
             route: None,
             sent_at: Duration::ZERO,
+            extra_at: Duration::ZERO,
             interval: Duration::ZERO,
             merging: now..now,
             is_hurried: false,
@@ -154,6 +161,12 @@ impl<T> Session<T> {
         self.cancels.note_submitted(&command);
         self.pending.push_back((command, purpose, now));
         self.next_number() - 1
+    }
+
+    /// Submits a command that leaves now. Call it only from [`Self::extra_batch_at`] on.
+    pub(super) fn submit_in_extra_batch(&mut self, now: Duration, command: Command, purpose: T) {
+        self.submit(now, command, purpose);
+        self.extra_at = now;
     }
 
     /// When its oldest command with no outcome was submitted.
@@ -234,6 +247,13 @@ impl<T> Session<T> {
         appends_at <= now || (!is_merging && self.send_at().is_some_and(|at| at <= now))
     }
 
+    /// None while the table is behind, or has no room for appends.
+    pub(super) fn extra_batch_at(&self) -> Option<Duration> {
+        let at = self.sent_at.max(self.extra_at) + EXTRA_BATCH_AFTER;
+        let is_behind = self.waiting_since().is_some_and(|since| at > since + MERGE_AFTER);
+        self.appends_at().filter(|_| !is_behind).map(|_| at.max(self.merging.end))
+    }
+
     fn appends_at(&self) -> Option<Duration> {
         let has_room = self.appends < APPENDS_PENDING_MAX
             && self.appended_bytes < APPENDED_BYTES_PENDING_MAX
@@ -251,14 +271,16 @@ impl<T> Session<T> {
         is_awaited: impl Fn(&T) -> bool,
     ) -> Option<Batch> {
         // Batches of one instant leave in one write.
-        if now < self.send_at()? && now != self.sent_at {
+        if now >= self.send_at()? {
+            self.sent_at = now;
+        } else if now != self.sent_at && now != self.extra_at {
             return None;
         }
         if self.sent == 0 {
             self.resend_at = now + self.resend_after;
         }
         let places = self.sent..self.sent + self.unsent().min(BATCH_COMMANDS_MAX);
-        (self.sent, self.sent_at, self.is_hurried) = (places.end, now, false);
+        (self.sent, self.is_hurried) = (places.end, false);
         Some(self.batch(now, lease, time, places, is_awaited))
     }
 

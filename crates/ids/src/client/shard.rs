@@ -206,6 +206,7 @@ impl ShardClient {
         let sending = [
             self.lease.stop_at(),
             session.and_then(|it| it.wake_at(self.runs.has_unsent())),
+            session.filter(|_| self.runs.hurried() > 0).and_then(Session::extra_batch_at),
             session.and_then(Session::stalls_at).filter(|&at| at > self.ticked_at),
             session.and_then(|it| self.links.probe_at(it.unanswered_since()?)),
             self.links.listen_at(),
@@ -254,9 +255,15 @@ impl ShardClient {
         session.set_route(now, route, interval);
         // Appends are packed only as they leave, so that a run's tokens merge while they wait.
         while self.runs.has_unsent() && session.takes_appends(now) {
-            if let Some((appends, sent)) = self.runs.pack() {
+            if let Some((appends, sent)) = self.runs.pack(usize::MAX) {
                 session.submit(now, Command::Append(appends), Purpose::Appends(sent));
             }
+        }
+        if self.runs.hurried() > 0
+            && session.extra_batch_at().is_some_and(|at| at <= now)
+            && let Some((appends, sent)) = self.runs.pack(self.runs.hurried())
+        {
+            session.submit_in_extra_batch(now, Command::Append(appends), Purpose::Appends(sent));
         }
         let Some(route) = route else {
             return (self.reads, self.lookups) = Default::default();

@@ -60,6 +60,53 @@ fn tokens_are_sent_without_waiting_and_the_ending_counts_as_one() {
     assert_eq!(fleet.events_after(0, ms(0)), [committed(run, 2), committed(run, 4)]);
 }
 
+/// Its first gateway holds so many IDs that its batches are 16 ms apart. The run is that of "a".
+fn busy_fleet() -> (Fleet, RunId) {
+    let mut fleet = Fleet::new(3);
+    let (run, now) = (fleet.serve(0, id("a")).unwrap(), fleet.now);
+    (0..800).for_each(|it| fleet.client(0).open(now, id(&it.to_string()), with(BODY)).unwrap());
+    assert_eq!(fleet.events_after(0, ms(100)).len(), 800);
+    (fleet, run)
+}
+
+fn write_first_token(fleet: &mut Fleet, name: &str) -> RunId {
+    let run = fleet.write(0, id(name), 0, &[7]);
+    fleet.client(0).hurry(run);
+    run
+}
+
+#[test]
+fn first_tokens_leave_between_batches_which_keep_their_pace_and_their_other_tokens() {
+    let (mut fleet, running) = busy_fleet();
+    fleet.append(0, running, 8);
+    assert_eq!(fleet.events_after(0, ms(5)), [committed(running, 2)]);
+    fleet.append(0, running, 9);
+    let rare = write_first_token(&mut fleet, "0");
+    assert_eq!(fleet.events_after(0, ms(1)), [committed(rare, 1)]);
+    fleet.append(0, rare, 8);
+    let [a, b] = ["1", "2"].map(|it| write_first_token(&mut fleet, it));
+    assert_eq!(fleet.events_after(0, ms(2)), []);
+    assert_eq!(fleet.events_after(0, ms(1)), [committed(b, 1), committed(a, 1)]);
+    assert_eq!(fleet.events_after(0, ms(6)), []);
+    assert_eq!(fleet.events_after(0, ms(1)), [committed(running, 3), committed(rare, 2)]);
+}
+
+#[test]
+fn a_table_that_is_behind_is_sent_no_extra_batch() {
+    let (mut fleet, running) = busy_fleet();
+    fleet.gateways[0].state = State::Deaf;
+    for time in [ms(40), ms(0)] {
+        fleet.append(0, running, 8);
+        fleet.pass(time);
+    }
+    write_first_token(&mut fleet, "0");
+    let lengths = [ms(15), ms(1)].map(|time| {
+        fleet.pass(time);
+        fleet.table().tokens(id("0").key).count()
+    });
+    assert_eq!(lengths, [0, 1]);
+}
+
 #[test]
 fn tokens_that_wait_for_a_leader_merge_into_one_append() {
     let mut fleet = Fleet::new(3);
