@@ -57,6 +57,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Goodput after the fixes to roles](goodput-after-the-fixes-to-roles.md)
 - [Finding a conversation, and keeping one copy of it](conversation-directory.md)
 - [Using all of host memory](all-of-host-memory.md)
+- [What a cache is worth, and which step a stream joins](the-price-of-a-cache.md)
+- [Where agents' cache hits go](where-agents-hits-go.md)
 - [Quicker roles, and which prompt is refused](roles-and-refusals.md)
 - [Brief queues, cache hits, and a small model's decodes](brief-queues-and-cache-hits.md)
 - [An admitted long prompt was failed for other tenants' prompts](long-prompts-that-give-way.md)

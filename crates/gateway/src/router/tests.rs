@@ -128,6 +128,21 @@ fn a_stream_joins_most_of_its_connections_others_unless_their_decode_is_much_the
 }
 
 #[test]
+fn a_short_prompt_goes_to_the_decode_whose_step_begins_soonest_after_its_pages_come() {
+    let (mut router, ms) = (idle_fleet(false), Duration::from_millis);
+    let decodes = Vec::from_iter(router.with_role(Role::Decode).map(|it| it.id));
+    for (&decode, stepped_at) in decodes.iter().zip([0, 10, 20]) {
+        let load =
+            Load { streams: 100, step_time: ms(30), free_tokens: 100_000, ..Load::default() };
+        router.handle_reply(ms(stepped_at), decode, &Reply::Step(Default::default()));
+        router.handle_reply(ms(stepped_at), decode, &Reply::Load(load));
+    }
+    // The first's next step begins at 30 ms, which is too soon for a prompt that comes at 28.
+    let chosen = [22, 28, 38].map(|at| router.route(ms(at), &demand_of(0)).unwrap().decode);
+    assert_eq!(chosen[..], decodes);
+}
+
+#[test]
 fn a_conversation_keeps_to_its_decode_until_that_is_much_the_busier() {
     let mut router = idle_fleet(true);
     assert_eq!(BTreeSet::from_iter((0..50).map(|it| decode_of(&router, it).node)).len(), 3);

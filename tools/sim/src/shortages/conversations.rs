@@ -59,6 +59,42 @@ fn a_turn_finds_its_pages_outside_its_gateways_rows_and_another_tenant_does_not(
     assert_eq!(scenario.until(16_000).hits(talk), [0, 16, 0]);
 }
 
+/// Every worker is stopped for a moment as each turn comes, so the directory and the holder are slow to answer.
+#[test]
+fn a_long_turn_finds_its_pages_though_workers_stall() {
+    let talk = Talk { conversations: 8, tokens: 100_000, apart_ms: 1500 };
+    let mut scenario = elastic(8, 4, 192, 20_000).turn(MODEST, talk, 0, 1000);
+    for at in every(1500, 15_000..27_000) {
+        let workers = scenario.setup.workers();
+        scenario = workers.fold(scenario, |it, node| it.with(at..at + 120, Harm::Freeze(node)));
+    }
+    assert_eq!(scenario.turn(MODEST, talk, 1, 15_000).until(30_000).hits(talk), [0, 8]);
+}
+
+/// The prefill that has them all is starved of CPU from when a second one has started.
+#[test]
+fn a_turn_is_fetched_from_a_holder_that_is_avoided_for_being_slow() {
+    let talk = Talk { conversations: 8, tokens: 40_000, apart_ms: 700 };
+    let mut scenario = elastic(1, 2, 1, 20_000);
+    scenario.setup.prefill_pages = 400_000;
+    let workers = Vec::from_iter(scenario.setup.workers());
+    let scenario = scenario.with(0..8000, Harm::Kill(workers[1])).turn(MODEST, talk, 0, 1000);
+    let scenario = scenario.with(10_000..30_000, Harm::Starve(workers[0]));
+    let scenario = scenario.sending(HOG, ask(100, 1), every(100, 10_000..20_000));
+    let records = scenario.turn(MODEST, talk, 1, 14_000).until(25_000);
+    assert_eq!(records.of(MODEST).filter(|it| it.cached_tokens >= talk.tokens).count(), 8);
+}
+
+#[test]
+fn a_short_prompt_does_not_queue_behind_a_long_one_while_another_worker_is_idle() {
+    let mut scenario = fleet(40_000);
+    scenario.setup.prefill = 2;
+    let scenario = scenario.sending(HOG, ask(20_000, 1), every(1000, 1000..17_000));
+    let records = scenario.sending(MODEST, ask(500, 1), every(1000, 1020..17_000)).until(18_000);
+    let slowest = records.of(MODEST).map(|it| it.first_token().unwrap() - it.due).max().unwrap();
+    assert!(slowest.as_millis() < 60, "{slowest:?}");
+}
+
 #[test]
 fn a_turn_finds_its_pages_from_a_gateway_of_any_zone_and_they_stay_in_theirs() {
     for tokens in [1600, 40_000] {

@@ -28,9 +28,18 @@ const DECODE_CACHE_WORTH: Duration = Duration::from_millis(5);
 const CONNECTION_WORTH: Duration = Duration::from_millis(2);
 
 /// Where engines have a second tier, a conversation of this length keeps to one decoding worker, while
-/// that has at most an eighth more streams than the lightest, and this many besides.
+/// that has few more streams than the lightest: an eighth, and this many besides.
 const ENGINE_CACHE_FAVOURED_FROM_TOKENS: usize = 1024;
-const ENGINE_CACHE_WORTH_STREAMS: u32 = 2;
+const FEW_MORE_STREAMS: u32 = 2;
+
+/// A stream cannot join a step that has begun, so it goes to the worker whose next step follows its pages
+/// soonest. It has a choice of this many of its connection's workers, since each costs that connection writes.
+const AIMED_AMONG: usize = 3;
+
+/// Pages come this long after their pass should end, and so many round trips. It errs on the late side,
+/// since pages that just miss a step wait longest.
+const PAGES_LAG: Duration = Duration::from_millis(4);
+const PAGES_LAG_ROUND_TRIPS: u32 = 3;
 
 type Decodes<'a> = SmallVec<[&'a Link<Worker>; 64]>;
 
@@ -69,6 +78,7 @@ impl<'a> Choice<'a> {
         let willing = decodes.iter().copied().filter(is_willing);
         let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
         let (fitness, gap, streams) = cost(lightest);
+        let streams_max = streams + streams / 8 + FEW_MORE_STREAMS;
         let keeps_conversations =
             source.1.capabilities.is_measured && source.1.capabilities.caches_answers;
         let is_within = |gap_max| move |decode: &&Link<Worker>| matches!(cost(decode), (its, gap, _) if its == fitness && gap <= gap_max);
@@ -85,7 +95,6 @@ impl<'a> Choice<'a> {
                 && tokens >= ENGINE_CACHE_FAVOURED_FROM_TOKENS
                 && affinity.leads_to_cache() =>
             {
-                let streams_max = streams + streams / 8 + ENGINE_CACHE_WORTH_STREAMS;
                 willing
                     .filter(|it| cost(it).0 == fitness && cost(it).2 <= streams_max)
                     .max_by_key(|it| (is_holder(it), affinity.rank(it.id.node)))
@@ -106,18 +115,35 @@ impl<'a> Choice<'a> {
                     .filter(is_within(gap + DECODE_CACHE_WORTH))
                     .max_by_key(|it| affinity.rank(it.id.node))
             }
-            Some(connection) => {
+            _ => {
                 // The connection's preferred worker may be a third slower, if well within the
                 // objective.
                 let relaxed = lightest.node.itl_objective().relaxed();
                 let gap_max = (gap + gap / 3).min(relaxed).max(gap + CONNECTION_WORTH);
                 let link = |node| decodes.iter().copied().find(|it| it.id.node == node);
-                let earlier = self.connections.workers_of(connection).filter_map(link);
-                earlier.filter(is_willing).find(is_within(gap_max))
+                let earlier = connection.into_iter().flat_map(|it| self.connections.workers_of(it));
+                let earlier =
+                    earlier.filter_map(link).filter(is_willing).filter(is_within(gap_max));
+                // A longer prompt's pass ends at no time that can be foreseen.
+                let aims = tokens < CACHE_FAVOURED_FROM_TOKENS && gap + CONNECTION_WORTH <= relaxed;
+                let mut few = Decodes::from_iter(earlier.take(if aims { AIMED_AMONG } else { 1 }));
+                if aims && few.len() < AIMED_AMONG {
+                    let light = willing.filter(is_within(gap + CONNECTION_WORTH));
+                    few.push(lightest);
+                    few.extend(light.filter(|it| cost(it).2 <= streams_max));
+                }
+                let due_at = self.pages_due_at(source);
+                few.into_iter()
+                    .min_by_key(|it| it.node.wait_for_step(self.now, due_at).unwrap_or(gap / 2))
             }
-            None => None,
         };
         Ok(favourite.unwrap_or(lightest))
+    }
+
+    /// When a short prompt's pages should reach its decode, by the clock of that one's frames.
+    fn pages_due_at(self, (source, _): Candidate<'a>) -> Duration {
+        let pass_time = source.node.load_for(self.class()).pass_time(self.now, self.demand.tokens);
+        self.now + pass_time + PAGES_LAG + PAGES_LAG_ROUND_TRIPS * self.round_trip
     }
 
     /// The workers that could decode from that source's pages. There is at least one. They are in its
