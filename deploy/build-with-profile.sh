@@ -1,13 +1,16 @@
 #!/bin/sh
-# Builds target/pgo/baton with profile-guided optimization: it builds a program that counts its branches,
+# Makes a release of Baton, with profile-guided optimization: it builds a program that counts its branches,
 # runs fleets of that on this machine for about a minute, and builds again by the counts.
 #
 #     rustup component add llvm-tools
-#     deploy/build-with-profile.sh
+#     deploy/build-with-profile.sh            # target/pgo/baton
+#     deploy/build-with-profile.sh wheel      # that, and the wheel which has it, in target/pgo/dist
 #
 # LLVM_PROFDATA names another `llvm-profdata`, which must have the LLVM version that `rustc -vV` prints.
 set -eu
 cd "$(dirname "$0")/.."
+kind=${1:-program}
+case $kind in program | wheel) ;; *) echo "usage: $0 [wheel]" >&2; exit 2 ;; esac
 host=$(rustc --print host-tuple)
 profdata=${LLVM_PROFDATA:-$(rustc --print sysroot)/lib/rustlib/$host/bin/llvm-profdata}
 command -v "$profdata" > /dev/null ||
@@ -15,10 +18,18 @@ command -v "$profdata" > /dev/null ||
 work=$PWD/target/pgo
 baton=$work/$host/release/baton
 
-# With --target, build scripts and macros do not get the flags.
-build() {
-    RUSTFLAGS="${RUSTFLAGS:-} $1" cargo build --release --locked --package baton --target "$host" --target-dir "$work"
-}
+# Counts are matched by symbols, which depend on Cargo's profile and features. So the two builds differ
+# only in RUSTFLAGS. With a target named, build scripts and macros do not get those.
+build() (
+    export RUSTFLAGS="${RUSTFLAGS:-} $1" CARGO_BUILD_TARGET="$host" CARGO_TARGET_DIR="$work"
+    # With a profile, a fat link takes three times as long for no gain that we could measure.
+    export CARGO_PROFILE_RELEASE_LTO=thin
+    rm -rf "$work/dist"
+    case $kind in
+        program) cargo build --release --locked ;;
+        wheel) python3 -m pip wheel --no-deps --wheel-dir "$work/dist" ./python ;;
+    esac
+)
 
 start_fleet() {
     rm -rf "$work/fleet"
@@ -41,6 +52,7 @@ stop_fleet() {
     trap - EXIT
     kill $fleet
     wait $fleet
+    rm -rf "$work/fleet"
 }
 
 # Counting is slow, so a promise about time may break. Only a run with no report is an error.
@@ -49,14 +61,18 @@ send() {
     LLVM_PROFILE_FILE=/dev/null "$baton" bench --state-dir "$work/fleet" --seed 1 --drain 0 "$@" | grep '^goodput '
 }
 
-build "-C profile-generate"
+build "-C profile-generate -C debuginfo=0"
 rm -rf "$work/counts" "$work"/*.profdata
 export LLVM_PROFILE_FILE="$work/counts/%m.profraw"
 
 start_fleet --prefill 3 --decode 12 --pages 30000
 send --http2 --compress-headers --duration 15
 send --duration 8
-send --http2 --mix agents --rate 200 --duration 5
+stop_fleet
+
+start_fleet --gateways 2 --shards 2 --zones 3 --prefill 3 --decode 9 --pages 30000 --page-bytes 128 --host-pages 100000 --sampled
+send --http2 --streams-per-connection 2000 --sampled --duration 10
+send --http2 --sampled --mix agents --rate 100 --duration 5
 stop_fleet
 
 start_fleet --gateways 2 --prefill 1 --decode 2 --pages 50000 --host-pages 100000 --profile instant
@@ -68,12 +84,11 @@ start_fleet --prefill 1 --decode 2 --pages 4000 --page-bytes 65536
 send --rate 10 --duration 3
 stop_fleet
 
-"$baton" sim --mix peak --rate 100 --duration 10 --seed 1 > /dev/null
-
 # Cargo builds again only if the profile's name has changed.
 profile=$work/$(date +%s).profdata
-"$profdata" merge --output "$profile" "$work/counts"
-# What these fleets never ran, such as TLS and the parser of a real model's calls, is not made small and slow.
+# What these fleets never ran, such as TLS, RDMA and the calls to a vLLM, must not be made small and slow.
+# With --sparse it has no counts, where zeros would mark it as cold.
+"$profdata" merge --sparse --output "$profile" "$work/counts"
 build "-C profile-use=$profile -C llvm-args=-pgso=false"
 cp "$baton" "$work/baton"
 echo "built target/pgo/baton"

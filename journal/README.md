@@ -110,6 +110,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The token path, and how many threads a gateway has](the-token-path.md)
 - [Writing a step's tokens in one loop](one-loop-for-tokens.md)
 - [A cheaper token: layout, placement and a profile](a-cheaper-token.md)
+- [Releases built with a profile, and seals in vector instructions](releases-built-with-a-profile.md)
 - [A gateway's main thread: cache misses, naps and batches](a-gateways-main-thread.md)
 - [How many long prompts a gateway takes](long-prompts-a-second.md)
 - [Floods over HTTP/1.1](floods-over-http1.md)
