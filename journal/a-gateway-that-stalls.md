@@ -33,3 +33,28 @@ A prototype's figures, in % good, for three seeds each on a calm machine. One ga
 
 **A wrong guess: that calm could be a fixed level.** Our first peers said yes or no, at an eighth of the time. On a machine whose hypervisor took half of the CPU, every peer was over that, so a gateway that was four times as bad stayed: 64% good.
 A large fleet's machines are like that, so peers now give their number. Another seed, with as much stolen, was then 87% good.
+
+## What it gains
+
+    tools/scale/stalls.py BATON --stop-ms 150 --rate 40 --fleet "--prefill 1 --decode 2 --pages 40000" --threads 1
+
+**These runs had four cores, of which the hypervisor took 37 to 60%.** That cannot carry the script's default load, so most had a sixth or a tenth of it. Each figure is one run, and no token was wrong.
+The new build had the `test` profile, and the earlier ones `quick`, which needs less CPU.
+
+| Good, % | Seed | Before | After | Who left |
+|---|---|---|---|---|
+| Stops of 60 ms, side by side with 4f8149b0 | 8123 | 84.1 | 100 | The one that stalls |
+| Of 150 ms, likewise | 8111 | 51.5 | 87.4 | That one, and another for a second |
+| … alone | 8141 | | 99.8 | That one |
+| … alone, at the default load, which starved the machine | 8112 | | 57.1 | That one, for under half of the time |
+| Behind HAProxy, 24 requests a second, in turn with the build before | 8131 | 96.5 | 99.4 | That one, within 2 s |
+| … with all four stalling | 8132 | 60.3 | 58.5 | Nobody |
+| … with no stops, and 150 a second, which overloads the cores | 8134 | 94.2, and 46.6 with the `test` profile | 68.4; 74.7 | Nobody |
+| Behind HAProxy, side by side with 4f8149b0, which starved both: one stalls | 8121 | 37.6 | 18.1 | Nobody |
+| … all four stall | 8122 | 24.8 | 16.9 | One, for a second |
+| … no stops, and 200 a second | 8124 | 4.8 | 2.3 | Each, for one to four seconds. So each of 4f8149b0's did |
+
+So gateways did not take turns, and none followed another out. **The runs are too noisy to show that overload is no worse.** We believe that the profiles explain the last three rows, since hardly anybody left in them.
+Its cost in an overload is the asking: up to nine handshakes a second from each gateway, mostly on a side thread.
+
+**Not run:** the default load on a calm machine, and peers that the leaver's load really overloads, which needs cores for each gateway. Only the state machine's tests have that case.
