@@ -34,6 +34,7 @@ On real processes, one run each. The earlier figures are from the reports of the
 
 | | Before | After |
 |---|---|---|
+| A stream's longest pause in a drain with 1,500,000 host pages | 441 to 660 ms | 57 ms |
 | Cached tokens of the three newest conversations, after six new ones | 0 | 16,000 each |
 | Pages handed on beside a gateway's restart, of 250,000 | A third | All, in 6.9 s |
 | Seals that failed | 2 or 3 | 0 |
@@ -48,5 +49,5 @@ Eight workers with agents' traffic were replaced four at a time, each new one fi
 ## What is left
 
 - Hits and goodput in an upgrade have not been measured with this design, nor has each change's own gain.
-- A full host memory still takes all of a copy's 20 s, and a third of it is left behind. Whether a shorter copy would cost hits is not known.
+- A full host memory still takes all of a copy's 20 s, in which its newest 677,000 pages were handed on, on busy cores. Whether a shorter copy would cost hits is not known.
 - A cache that has no empty successor is merged into one worker, so `no_turn_is_refused_while_workers_are_restarted_one_at_a_time` still fails. That needs a cache to be split among several, and a sidecar knows no conversations.
