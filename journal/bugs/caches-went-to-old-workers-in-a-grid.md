@@ -8,4 +8,4 @@
 
 **The fix.** A gateway dials any worker that was listed after the source, and keeps both links. A worker that has lately taken a cache refuses another, unless nobody else is left. A draining hub sends a late entry back, and a hub redirects one that was on its way.
 
-**The test** is `every_worker_of_a_grid_finds_a_successor_of_its_own_when_all_drain_at_once`.
+**The test** is `every_worker_of_a_grid_finds_a_successor_of_its_own_when_all_drain_at_once`. It passes without the fix too, since its pools have room for merged caches. So no test shows this bug yet.
