@@ -51,4 +51,7 @@ A stream that is away from its connection's others costs a write for each token.
 The simulator's clients share no connections, so the middle rows gave each request one at random. On real processes a prototype that chose among four gained 7 ms, for 7% more CPU.
 
 **We expected 6 ms from a choice of two.** We believe that the rest is lost because the gateway does not know how much of a short prompt is cached, and so when its pass will end.
+With everything, `$CHAT` has a TTFT of 58.4 ms and 116.7 at p99, and 40.0% cached. With 100 streams to a connection it has 63.0 and 116.2, against 67.6 and 120.8 with no aim.
+At the limit, Mooncake with seed 31 is 99.73% good, azure-code 99.48%, azure-conv 96.97% and `peak` 100%. That run of `peak` had a median TTFT of 234 ms, against 163 before and 140 with the first price, which was not traced.
+
 Nothing was run with vLLM, whose passes have a longer overhead than 4 ms. There the aim may be no better than chance.
