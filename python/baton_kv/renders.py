@@ -146,6 +146,20 @@ async def render(
     return Response(body, answer.status_code, media_type="application/json")
 
 
+async def judge(trials: Trials, scope: Scope, receive: Receive) -> Response:
+    """Tells whether a rendered request's grammar allows what `stop` has left of its answer."""
+    rendered, answer = await Request(scope, receive).json()
+    try:
+        grammar = _grammar(rendered["sampling_params"]["structured_outputs"])
+        await trials.run(_query(scope, "tenant"), grammar, answer)
+    except Unfit as error:
+        why = f"The model's answer is of no use: `stop` has ended it, and {error}."
+        return JSONResponse({"error": {"message": why}}, 400)
+    except Untried:
+        return Response(status_code=429)
+    return Response()
+
+
 def _query(scope: Scope, name: str) -> str:
     return "".join(parse_qs(scope["query_string"].decode()).get(name, []))
 

@@ -307,6 +307,26 @@ def test_an_answer_keeps_to_its_pattern_or_is_an_error(fleet: Fleet) -> None:
         choice(api, "completions", body)
 
 
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize(("route", "choices"), [("completions", 1), ("chat/completions", 6)])
+def test_text_that_stop_cuts_is_served_if_its_grammar_may_end_there(
+    fleet: Fleet, route: str, choices: int, is_streamed: bool
+) -> None:
+    text, words = "<think>Hm</think>yes please", {"type": "regex", "pattern": "yes( please)?"}
+    parsed = plainly(chat(saying(text))) | {"logprobs": True}
+    prompt = {"prompt": saying("yes please")} if choices == 1 else parsed
+    tag = json.dumps({"type": "structural_tag", "format": words})
+    for outputs in [{"grammar": 'root ::= "yes" " please"?'}, {"structural_tag": tag}]:
+        body = prompt | {"structured_outputs": outputs, "stream": is_streamed, "n": choices}
+        served, failed = (
+            post(fleet.gateways[0].api, route, body | {"stop": it}) for it in (" pl", "ease")
+        )
+        assert len(re.findall('"(?:text|content)": ?"yes"', served.text)) == choices, served.text
+        assert len(re.findall('"finish_reason": ?"stop"', served.text)) == choices
+        assert "invalid_answer" in failed.text and "cannot end there" in failed.text
+        assert not re.search('"finish_reason": ?"stop"', failed.text)
+
+
 def test_openais_sdk_reads_a_stream_of_several_choices(fleet: Fleet) -> None:
     client = openai.OpenAI(base_url=f"{fleet.gateways[0].api}/v1", api_key="key", max_retries=50)
     question = {"model": "model", "messages": chat(saying("<think>Hm</think>Hi"))["messages"]}

@@ -288,7 +288,12 @@ impl Parser {
             }
             // The engine knows nothing of `stop`, so it has not seen to what is left.
             (Some((constraint, content)), End::StopString(_)) => {
-                constraint.check(content).map_err(|why| why.after("`stop` has ended it, and "))
+                constraint.check(content).map_err(|why| {
+                    let mut why = why.after("`stop` has ended it, and ");
+                    let is_open = *constraint == Constraint::Grammar && !has_call;
+                    why.unless_allowed = is_open.then(|| content.as_str().into());
+                    why
+                })
             }
         }
     }

@@ -43,6 +43,8 @@ pub struct Error {
     why: String,
     /// The answer may be right, but its request has a schema that it cannot be checked against.
     pub is_of_the_request: bool,
+    /// The answer is right after all, if this content keeps to a grammar that no parser can read.
+    pub unless_allowed: Option<Box<str>>,
 }
 
 /// The caller's list of pieces. Text joins the last one, if that is of its kind.
@@ -53,11 +55,11 @@ pub(crate) type Step = Result<Option<usize>, Error>;
 
 impl Error {
     pub(crate) fn new(why: impl Into<String>) -> Self {
-        Self { why: why.into(), is_of_the_request: false }
+        Self { why: why.into(), is_of_the_request: false, unless_allowed: None }
     }
 
     pub(crate) fn of_the_request(why: impl Into<String>) -> Self {
-        Self { why: why.into(), is_of_the_request: true }
+        Self { is_of_the_request: true, ..Self::new(why) }
     }
 
     pub(crate) fn after(self, cause: &str) -> Self {

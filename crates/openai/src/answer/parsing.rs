@@ -11,6 +11,7 @@ use baton_parser::{End, Parser, Piece};
 use baton_protocol::{Finish, Logprob, TokenId};
 use baton_runtime::Mutex;
 
+use super::cut::Cut;
 use super::token_spans::TokenSpans;
 use super::unsent::Unsent;
 use crate::Model;
@@ -64,6 +65,7 @@ pub(super) struct Parsing {
     /// How many the client has had of the last skipped token's.
     resumes_after: u32,
     unsent: Unsent,
+    has_parsed_all: bool,
     has_finished: bool,
     is_last_write_large: bool,
 }
@@ -75,6 +77,7 @@ pub(super) struct Output<'a> {
     pub(super) detokenizer: &'a mut Detokenizer,
     pub(super) cursor: &'a mut Cursor,
     pub(super) bytes: &'a mut Vec<u8>,
+    pub(super) cut: Option<&'a mut Cut>,
 }
 
 impl Parsing {
@@ -106,6 +109,7 @@ impl Parsing {
             events_had: 0,
             resumes_after: after.map_or(0, |it| it.event),
             unsent: Unsent::default(),
+            has_parsed_all: false,
             has_finished: false,
             is_last_write_large: false,
         }
@@ -223,7 +227,12 @@ impl Parsing {
             (End::Stop, Some((_, text))) => End::StopToken(text),
             (end, _) => end,
         };
-        self.parse(&[], Some(end), choices, output)?;
+        if !mem::replace(&mut self.has_parsed_all, true) {
+            self.parse(&[], Some(end), choices, output)?;
+        }
+        if output.cut.as_deref().is_some_and(Cut::is_awaited) {
+            return Ok(());
+        }
         self.has_finished = true;
         let mut events = self.events(choices, output);
         self.writer.ending(ending, &mut events);
@@ -250,7 +259,7 @@ impl Parsing {
             return Err(LOGPROBS_MISSING);
         }
         if let (Ok(()), Some(end)) = (&parsed, end) {
-            parsed = self.parser.finish(end, &mut pieces);
+            parsed = Cut::appeal(output.cut.as_deref_mut(), self.parser.finish(end, &mut pieces));
         }
         if pieces.iter().any(|it| matches!(it, Piece::Reasoning(_))) {
             self.thinking.iter().filter(|_| end.is_none()).try_for_each(Thinking::check)?;

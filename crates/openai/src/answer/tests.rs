@@ -350,3 +350,34 @@ fn all_of_a_plain_text_is_held_against_its_constraint_wherever_a_client_resumes(
         assert_eq!(renderer.has_failed(), regex != "abc");
     }
 }
+
+#[tokio::test]
+async fn the_ending_of_a_text_that_stop_cuts_under_a_grammar_waits_for_its_verdict() {
+    let pieces = ["a", "b", "c"].map(Vec::from).into();
+    let case = Case { pieces, stop: vec!["c".into()], dialect: 0 };
+    for framing in [Framing::Whole, Framing::IdFields] {
+        for verdict in [Ok(()), Err(Error::HARMFUL)] {
+            let ((mut renderer, mut unread, log), mut bytes) = (case.begin(framing, 0), Vec::new());
+            let given = verdict.clone();
+            renderer.constrain(Constraint::Grammar);
+            renderer.judge_cuts(Arc::new(move |content| -> Verdict {
+                assert_eq!(&*content, "ab");
+                Box::pin(std::future::ready(given.clone()))
+            }));
+            unread.tokens.extend_from_slice(&log);
+            let ending = Ending { stop_string: Some("c".into()), ..ending(&log) };
+            unread.end = Some(Box::new(Ok(ending)));
+            for is_judged in [false, true] {
+                for _ in 0..5 {
+                    if !renderer.has_ended && renderer.take(&mut unread) {
+                        renderer.render(EVENT_BYTES, &mut bytes);
+                    }
+                }
+                assert_eq!(renderer.has_ended, is_judged);
+                poll_fn(|context| renderer.poll_verdict(context)).await;
+            }
+            let text = String::from_utf8(bytes).unwrap();
+            assert_eq!(text.contains(r#""stop""#), verdict.is_ok(), "{text}");
+        }
+    }
+}

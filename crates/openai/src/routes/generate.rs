@@ -294,6 +294,7 @@ impl Api {
         let mut renderer = Renderer::new(model.clone(), dialect, envelope, stop);
         let drops_first_space = ask.spelling.drops_first_space && reads_from_start;
         renderer.spell(Spelling { drops_first_space, ..ask.spelling });
+        ask.judge.iter().for_each(|it| renderer.judge_cuts(it.clone()));
         if reads_from_start {
             renderer.begin_with(ask.lead.clone());
         }

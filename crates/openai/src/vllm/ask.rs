@@ -5,6 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use baton_gateway::{Error, Prompt};
+use baton_parser::Constraint;
 use baton_protocol::{Attachments, CONTEXT_TOKENS_MAX, Sampling, Tenant, TokenId};
 use serde::de::IgnoredAny;
 
@@ -15,6 +16,7 @@ use super::shown::FullerVocabulary;
 use super::thinking::Thinking;
 use super::{Draft, Plan, Vllm, plan, samples, settings};
 use crate::Model;
+use crate::answer::{Judge, Verdict};
 use crate::detokenizer::{Spelling, unfinished_character};
 use crate::dialect::options::{self, Count, Options, refuse};
 use crate::dialect::{Ask, Dialect, LogprobTable, MESSAGES, Usage, WantedLogprobs};
@@ -140,6 +142,8 @@ impl Common<'_> {
         ask.max_tokens = samples::fit_log((draft.route.limit, draft.max_tokens.is_some()), &ask)?;
         check_room_for_images(&ask.sampling, tokens.len() + ask.max_tokens as usize, plan.choices)?;
         ask.constraint = plan.setup.constraint.clone();
+        let may_be_cut = ask.constraint == Some(Constraint::Grammar) && ask.stop.is_some();
+        ask.judge = may_be_cut.then(|| self.judge());
         ask.stop = ask.stop.map(|it| it.with_min_tokens(params.min_tokens));
         ask.lead = unfinished_character(&**vllm, &tokens);
         ask.spelling = Spelling { keeps_stop: draft.shown.has_stop, ..vllm.spelling };
@@ -169,6 +173,14 @@ impl Common<'_> {
         let salt = salt.as_deref().unwrap_or(&ask.cache_salt);
         let prompt = Prompt::with_images(self.tenant, salt, tokens, rendered.marks);
         Ok((ask, prompt.with_time(rendered.rendered_at)))
+    }
+
+    fn judge(&self) -> Judge {
+        let (vllm, tenant, rendered) = (self.vllm.clone(), self.tenant, self.opaque.clone());
+        Arc::new(move |content| -> Verdict {
+            let (vllm, rendered) = (vllm.clone(), rendered.clone());
+            Box::pin(async move { vllm.renderers.judge(tenant, &rendered, &content).await })
+        })
     }
 
     /// A limit gives way to the operator's. It gives way to the context only in Anthropic's API,

@@ -52,6 +52,10 @@ const NO_ANSWER: Error =
 const DIED: Error =
     Code::Unavailable.because("A vLLM was lost while it read the request. Try again.");
 
+const UNJUDGED: Error = Code::InvalidAnswer.because(
+    "`stop` has ended the answer, and no vLLM can tell whether its grammar may end there.",
+);
+
 pub(super) struct Renderers {
     /// Only a server with the same vocabulary and template has routes under this path.
     prefix: String,
@@ -136,6 +140,32 @@ impl Renderers {
                 return rendered.map_err(|error| draft.route.renamed(error));
             }
             sleep(HEDGE_AFTER).await;
+        }
+    }
+
+    /// Fails unless the grammar of what was `rendered` allows that content. Its answer has begun, so it waits as a resume does.
+    pub(super) async fn judge(
+        &self,
+        tenant: Tenant,
+        rendered: &str,
+        content: &str,
+    ) -> Result<(), Error> {
+        let (path, began) = (format!("/judge?{}", on_behalf_of(tenant, "")), awake_now());
+        let body = Bytes::from(format!("[{rendered},{}]", Value::from(content)));
+        let _turn = self.turn(tenant, 1).await;
+        loop {
+            match self.post(&path, |_| body.clone()).await {
+                Ok(_) => return Ok(()),
+                Err(error) if [NO_ANSWER, DIED, Error::BUSY].contains(&error) => {
+                    if awake_now() - began > RESUME_PATIENCE {
+                        return Err(NO_ANSWER);
+                    }
+                    sleep(HEDGE_AFTER).await;
+                }
+                // A renderer of 0.2.0 has no such route.
+                Err(Error { code: Code::Unavailable, .. }) => return Err(UNJUDGED),
+                Err(error) => return Err(Code::InvalidAnswer.saying(error.message.to_string())),
+            }
         }
     }
 
@@ -353,7 +383,7 @@ mod tests {
                 _ = socket.read(&mut request).await;
                 let status = if request.starts_with(b"POST") { status() } else { Some(usual) };
                 if let Some(status) = status {
-                    usual = usual.max(status);
+                    usual = if status == 503 { status } else { usual };
                     let answer = format!("HTTP/1.1 {status} \r\n\r\n{model}");
                     _ = socket.write_all(answer.as_bytes()).await;
                 }
@@ -427,6 +457,18 @@ mod tests {
         let renders = tokio::join!(render_a_greeting(&vllm), render_a_greeting(&vllm));
         assert_eq!(renders, (Ok(()), Ok(())));
         assert_eq!(polled.iter().filter(|it| it.is_ready()).count(), 50 + SHARED_RENDERS);
+    }
+
+    #[tokio::test]
+    async fn a_verdict_outlasts_a_busy_or_lost_renderer_and_only_its_200_passes_an_answer() {
+        let invalid = Err(Code::InvalidAnswer);
+        for (last, verdict) in [(200, Ok(())), (400, invalid), (404, invalid)] {
+            let mut statuses = [None, Some(429), Some(last)].into_iter();
+            let server = renderer(move || statuses.next()?).await;
+            let vllm = Vllm::meet(vec![server]).await.unwrap();
+            let judged = vllm.renderers.judge(Tenant([0; 16]), "{}", "yes").await;
+            assert_eq!(judged.map_err(|it| it.code), verdict);
+        }
     }
 
     #[tokio::test]

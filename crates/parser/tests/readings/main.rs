@@ -929,12 +929,15 @@ mod known_issues {
         parse(setup, &json!(vec![1; 500]).to_string(), End::Stop).1.unwrap();
     }
 
-    /// It stands for `root ::= "yes" "\n"?`, whose text a parser is not given.
+    /// It stands for a structural tag that allows free text beside calls.
     #[test]
-    #[should_panic(expected = "only a whole text")]
-    fn text_that_stop_cuts_is_served_if_its_grammar_may_end_there() {
-        let setup = Setup { constraint: Some(Constraint::Grammar), ..Setup::default() };
-        parse(setup, "yes", End::StopString("\n")).1.unwrap();
+    #[should_panic(expected = "nobody can judge it")]
+    fn text_that_stop_cuts_after_a_call_is_served_if_its_grammar_may_end_there() {
+        let (constraint, tools) =
+            (Some(Constraint::Grammar), Some(tools("hermes", json!({}), true)));
+        let setup = Setup { constraint, tools, has_grammar: true, ..Setup::default() };
+        let parsed = parse(setup, &format!("{}So", hermes("{}")), End::StopString("\n")).1;
+        assert!(parsed.err().is_none_or(|it| it.unless_allowed.is_some()), "nobody can judge it");
     }
 
     #[test]
