@@ -137,4 +137,12 @@ One thing to look at there: a page's seal makes the pool's stride 16 bytes more 
 ## Tries to run faults on a GPU
 
 Aborts, preemptions and late writes have not run on a GPU with these copies, and nor have sliding windows or FP8 in a test that can tell a wrong page from noise.
-On 10 January 2027 an H200 was asked for at 18:18, 18:30, 18:42, 18:57 and 19:35 UTC, after eleven tries earlier that day. None started.
+On 10 January 2027 an H200 was asked for at 18:18, 18:30, 18:42, 18:57 and 19:35 UTC, after eleven tries earlier that day. None started. Nor did one at 21:42, 21:54, 22:06, 22:18 or 22:30.
+
+`tools/gpu/run.py answers` now has the tests that are waiting for one. Its cases `serial` and `bytes` need no batch invariance, so they can tell a wrong page from noise with sliding windows and FP8.
+On a CPU, whose streams do nothing, one run of each gave:
+
+| Case | Right | With the connector broken on purpose |
+|---|---|---|
+| `small,alone` | 176 of 176 answers, beside 64 cancels. 18 errors, all once prefill was killed | |
+| `sliding,gateway,bytes,control,notier` | 6,022 of 6,022 loaded blocks, with 18 streams moved | 2 wrong blocks of 1,134 |

@@ -13,12 +13,13 @@ KEYS = "num_hidden_layers hidden_size intermediate_size num_attention_heads num_
 # `8b` is Llama 3.1 8B with a smaller vocabulary. In float32, `wide` has as much KV: 128 KiB a token.
 SHAPES = {
     "8b": (32, 4096, 14336, 32, 8),
-    "small": (8, 2048, 4096, 16, 8),
     "wide": (16, 128, 128, 8, 8),
-    "tiny": (4, 128, 128, 8, 8),
 }
 VOCABULARY, HEAD = 49152, 128
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
+SHAPES["small"] = SHAPES["sliding"] = (
+    (8, 2048, 4096, 16, 8) if DEVICE == "cuda" else (2, 128, 128, 2, 2)
+)
 folder = Path(sys.argv[1])
 layers, hidden, wide, heads, kv_heads = SHAPES[folder.name]
 
@@ -70,4 +71,7 @@ config = dict(zip(KEYS.split(), SHAPES[folder.name], strict=True)) | {"head_dim"
 config |= {"architectures": ["MistralForCausalLM"], "model_type": "mistral", "sliding_window": None}
 config |= {"vocab_size": VOCABULARY, "dtype": "bfloat16", "max_position_embeddings": 40960}
 config |= {"rope_theta": 500000.0, "rms_norm_eps": 1e-5, "tie_word_embeddings": False}
+if folder.name == "sliding":
+    config |= {"architectures": ["LlamaForCausalLM"], "model_type": "llama", "sliding_window": 256}
+    config["layer_types"] = ["sliding_attention", "full_attention"] * (layers // 2)
 (folder / "config.json").write_text(json.dumps(config | {"bos_token_id": 1, "eos_token_id": 2}))

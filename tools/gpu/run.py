@@ -1,6 +1,6 @@
 """Checks and times the page path on this machine's first GPU, or else on its CPU.
 
-    python tools/gpu/run.py [copies] [answers] [speed]
+    python tools/gpu/run.py [copies] [answers] [speed] [--cases CASE...] [--seconds S]
 
 It needs vLLM, the baton-kv wheel and pytest, and NIXL for `speed`. That takes 130 GB of a GPU's
 memory, or 35 GB without one. Results are printed as they come, and the exit status says whether every check passed.
@@ -39,6 +39,8 @@ async def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("steps", nargs="*", default=STEPS)
     parser.add_argument("--lengths", type=int, nargs="+", default=[4000, 16000])
+    parser.add_argument("--cases", nargs="+", default=answers.CASES, help=answers.__doc__)
+    parser.add_argument("--seconds", type=float, default=7, help="of each kind of fault")
     options = parser.parse_args()
     if unknown := {*options.steps} - {*STEPS}:
         parser.error(f"{unknown.pop()}: the steps are {', '.join(STEPS)}")
@@ -54,7 +56,7 @@ async def main() -> int:
         await checks[0]
         checks.append(asyncio.create_task(copies()))
     if "answers" in options.steps:
-        checks.append(asyncio.create_task(passes(answers.check())))
+        checks.append(asyncio.create_task(passes(answers.check(options.cases, options.seconds))))
     is_timed = "speed" not in options.steps or await passes(
         speed.measure(options.lengths, asyncio.gather(*checks))
     )

@@ -15,7 +15,9 @@ from rig import (
     FOLDER,
     IS_GPU,
     Answer,
-    Server,
+    Process,
+    Up,
+    Vllm,
     ask,
     body,
     for_decode,
@@ -28,23 +30,23 @@ from rig import (
 
 TOKEN_BYTES, STREAMS, STREAM_TOKENS, RUNS = 128 << 10, 4, 2400, 3
 PATIENCE_S = 20 if IS_GPU else 300
-Fleets = dict[str, list[Server]]
-Run = Callable[[list[Server]], Awaitable[dict[str, float]]]
+Fleets = dict[str, list[Process]]
+Run = Callable[[list[Process]], Awaitable[dict[str, float]]]
 
 
-async def warm_up(length: int, stages: list[Server]) -> dict[str, float]:
+async def warm_up(length: int, stages: list[Process]) -> dict[str, float]:
     await ask(stages, body(prompt(length), 2))
     return {}
 
 
-async def after_prefill(length: int, stages: list[Server]) -> dict[str, float]:
+async def after_prefill(length: int, stages: list[Process]) -> dict[str, float]:
     began = now()
     first = (await ask(stages, body(prompt(length), 2))).times[0]
     prefilled = float((FOLDER / "stamps").read_text())
     return {"from the end of prefill to the first token": first - prefilled, "TTFT": first - began}
 
 
-async def beside_streams(length: int, stages: list[Server]) -> dict[str, float]:
+async def beside_streams(length: int, stages: list[Process]) -> dict[str, float]:
     """Where it can, it prefills before the streams start, since that would take their device."""
     # It ends one token into a block, so that decode computes as much whether it loads it or has it.
     request = await for_decode(stages, body(prompt(length - length % 64 + 1), 2))
@@ -68,7 +70,7 @@ async def beside_streams(length: int, stages: list[Server]) -> dict[str, float]:
     return gaps
 
 
-async def itl(count: int, stages: list[Server]) -> dict[str, float]:
+async def itl(count: int, stages: list[Process]) -> dict[str, float]:
     """Their blocks fill in different steps. It is timed from when all have begun until one ends."""
     requests = [body(prompt(64 + it), 250) for it in range(count)]
     answers = await asyncio.gather(*(ask(stages, it) for it in requests))
@@ -101,7 +103,7 @@ async def by_turns(title: str, fleets: Fleets, run: Run) -> None:
             say(f"{title}, {name}, {key}: {figures} ({ratio:.2f} of NIXL's)")
 
 
-def give_each_stage_half_of_the_cores(server: Server) -> None:
+def give_each_stage_half_of_the_cores(server: Process) -> None:
     """On a CPU, NIXL's connector would also confine itself and the model to one core."""
     cores = sorted(os.sched_getaffinity(0))
     for process in server.family():
@@ -117,10 +119,14 @@ async def measure(lengths: list[int], quiet: Awaitable[object]) -> bool:
     context = max(*lengths, STREAM_TOKENS) + 128
     room = (context + (STREAMS + 1) * STREAM_TOKENS) * TOKEN_BYTES
     flags = f"--max-model-len {context} --kv-cache-memory-bytes {room}"
-    fleets = {"Baton's gateway": [Server("speed-up", "up", model, flags)]}
+    flags += " --worker-extension-cls stamps.Stamps"
+    stamps = str(FOLDER / "stamps")
+    fleets: Fleets = {"Baton's gateway": [Up("speed-up", model, flags, STAMPS=stamps)]}
     for name, kind in {"Baton's connector": "Baton", "NIXL": "Nixl"}.items():
-        names = (f"speed-{kind}-{it}" for it in ("prefill", "decode"))
-        fleets[name] = [Server(it, f"{kind}Connector", model, flags) for it in names]
+        for stage, role in ("prefill", "kv_producer"), ("decode", "kv_consumer"):
+            transfer = {"kv_connector": f"{kind}Connector", "kv_role": role}
+            vllm = Vllm(f"speed-{kind}-{stage}", model, flags, transfer, STAMPS=stamps)
+            fleets.setdefault(name, []).append(vllm)
     async with AsyncExitStack() as stack:
         starts = (stack.enter_async_context(running(*it)) for it in fleets.values())
         errors = await asyncio.gather(*starts, return_exceptions=True)
