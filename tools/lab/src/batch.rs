@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     histogram::Histogram,
     record::{ErrorCode, Fate, Outcome, Record},
-    score::is_served,
 };
 
 /// Covers the requests that were due in a window, and the tokens that arrived in it.
@@ -31,8 +30,8 @@ pub struct BatchScore {
 
 impl BatchScore {
     /// Takes a request that has ended. Its tokens were added as they came.
-    pub(crate) fn add(&mut self, record: &Record, window: &Range<Duration>) {
-        if let Some(outcome) = record.failure().filter(|_| !is_served(record)) {
+    pub(crate) fn add(&mut self, record: &Record, is_served: bool, window: &Range<Duration>) {
+        if let Some(outcome) = record.failure().filter(|_| !is_served) {
             *self.failed.entry(format!("{outcome:?}")).or_default() += 1;
         }
         if record.first_token().is_some_and(|at| window.contains(&at)) {
