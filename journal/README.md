@@ -66,6 +66,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Where the machines go when `peak` fills 100 of them](peak-on-100-machines.md)
 - [Mesh, cells or grid](topology.md)
 - [A grid in each zone](a-grid-in-each-zone.md)
+- [A stable grid, and a stage that the worker holds](a-stable-grid.md)
 - [Links on demand](links-on-demand.md)
 - [What grows with the fleet](what-grows-with-the-fleet.md)
 

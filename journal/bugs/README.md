@@ -574,7 +574,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [API keys: a title row was a valid key, and with no keys a tenant's name got its answers](a-title-row-was-an-api-key.md)
 - [HAProxy shut an address out after one burst](proxies-shut-an-address-out.md)
 - [HTTP/2: a drain cut off a Node client that was behind](http2-drain-cuts-off-a-node-client.md)
-- [Gateways disagree on roles after a burst](gateways-disagree-on-roles-after-a-burst.md), which is open
+- [Gateways disagree on roles after a burst](gateways-disagree-on-roles-after-a-burst.md)
+- [Gateways that drained, or were idle, stranded their workers](gateways-that-drained-stranded-their-workers.md)
 - [Usage log: an idle gateway kept a removed file open, so its disk stayed full](usage-log-idle-gateway-kept-a-full-disk-full.md)
 - [Secrets, certificates and keys: three open bugs in reloading files](what-a-check-of-the-operators-tools-found.md)
 - [Streams that waited for room shut out tenants under their share](waiting-streams-shut-out-modest-tenants.md)

@@ -14,4 +14,6 @@
 
 **The tests** are in `router/grid_tests.rs`, and each failed before.
 
-**What is left.** A worker that moves from one gateway's rows to another's still tips both lines. On machines, migrations fell by about a quarter, and as many copies ended early as before. That was not traced.
+**What that left.** A worker that moved from one gateway's rows to another's still tipped both lines. On machines, migrations fell by about a quarter, and as many copies ended early as before. That was not traced.
+
+**The second fix** is [a stable hash, and a stage that the worker holds](../a-stable-grid.md). Its tests are in `tools/sim/src/shortages/grids.rs`.

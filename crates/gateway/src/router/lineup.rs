@@ -70,7 +70,13 @@ impl<'a> Lineup<'a> {
     }
 
     /// `prefilling` has those of other rows too.
-    fn census(&self, now: Duration, class: Class, prefilling: &[&Link<Worker>]) -> Census {
+    fn census(
+        &self,
+        now: Duration,
+        class: Class,
+        prefilling: &[&Link<Worker>],
+        leaving: &[&Link<Worker>],
+    ) -> Census {
         let started_as = |role| self.order.iter().filter(move |it| it.member.role == role);
         // If the group's prefill nodes are all in other rows, all of these may decode.
         let elsewhere = usize::from(
@@ -86,7 +92,12 @@ impl<'a> Lineup<'a> {
             always_decoding: self.always_decoding,
             fixed_prefills: started_as(Role::Prefill).filter(|it| !it.is_elastic()).count(),
             prefill_load: loads.map(|load| load.reported.prefill_share).sum(),
-            decode_load: self.order.iter().map(|it| it.node.decode_demand(now, class)).sum(),
+            decode_load: self
+                .order
+                .iter()
+                .chain(leaving)
+                .map(|it| it.node.decode_demand(now, class))
+                .sum(),
             queue_time: median(prefilling.clone().map(|load| load.pass_time(now, 0))),
             prefill_share: median_f32(prefilling.map(|load| load.reported.prefill_share)),
             ..Census::default()
@@ -125,10 +136,13 @@ impl Router {
             let lineup =
                 Lineup::new(now, neighbourhood, is_in_grid, |node| fit(node).filter(is_member));
             let prefilling = Vec::from_iter(prefilling.iter().copied().filter(is_member));
+            // A draining worker's streams need room before they arrive.
+            let leaving = links.iter().filter(|it| it.is_draining && it.node.attempts > 0);
+            let leaving = Vec::from_iter(leaving.filter(is_member));
             let [interactive, batch] = [Class::Interactive, Class::Batch].map(|it| Census {
                 is_in_grid,
                 is_idle,
-                ..lineup.census(now, it, &prefilling)
+                ..lineup.census(now, it, &prefilling, &leaving)
             });
             let census = PerClass { interactive, batch };
             let line = group.roles.review(now, elapsed, &census);
