@@ -13,3 +13,5 @@ Counting an idle gateway as gone was not built. On a quiet night the one gateway
 **The tests.** `two_gateways_use_the_workers_of_six_that_are_idle`, and `a_gateway_that_drains_checks_in_no_more`.
 
 **What is left.** Busy gateways choose their further workers without asking each other. If a few of very many carried a whole fleet's load, about one worker in seven (1/e²) would still be in nobody's rows.
+
+On real processes no decode idles now, but two runs on busy cores still refused 7 and 10% of requests, and the control 1%. The drained gateways' long streams each have a whole pool, whose worker looks light and refuses. That is our guess at the cause, and it was not traced.
