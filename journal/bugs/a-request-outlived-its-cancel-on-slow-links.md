@@ -6,8 +6,11 @@
 
 **The cause.** The table tells only holders of a cancel, so a slow open looks its ID up. It was refused for an unanswered lookup only if a link had broken. Otherwise the outcomes of earlier commands showed the table to be in reach.
 
-**The fix.** An open waits only while its own last lookup is answered within three checks, which are 20 ms apart. Lookups have rounds, so that a late answer to an earlier one counts for nothing. The case for broken links is gone.
+**The fix.** An open waits only while one of its own lookups, sent within the last eight checks, has been answered. Checks are 20 ms apart. A lookup names its check, so that a late answer counts for no more than it is worth.
 
-**The cost.** A gateway whose round trip to every replica is over 60 ms refuses requests with an ID whose opens take over 120 ms.
+**A first try** gave each lookup only 60 ms, which also replaced the case for broken links. An independent check then showed a gateway with round trips of 60 to 110 ms refusing up to 95% of requests, while it stayed in the rotation.
+`a_gateway_that_is_near_enough_to_stay_in_the_rotation_refuses_no_request` guards that. The limit went from 120 ms to 160, and the test of this bug from 150 to 165, of the promised 200.
 
-**The test** is `a_cancel_ends_a_request_in_time_at_a_gateway_whose_calls_are_slow`, which failed before. On real processes the last of 190 requests then ended after 0.17 s.
+**The cost.** A gateway whose round trip to every replica is over 100 ms refuses requests with an ID whose opens take over 160 ms.
+
+**The test** is `a_cancel_ends_a_request_in_time_at_a_gateway_whose_calls_are_slow`, which failed before.

@@ -8,7 +8,7 @@ use baton_protocol::table::{Command, Id, Outcome};
 use super::output::{Error, Event};
 use super::shard::{Purpose, ShardClient};
 use super::turns::Lane;
-use super::waits::{LOOK_UP_INTERVAL, LastLookup, Question, REQUEST_WAIT_MAX, Wait, WaitId};
+use super::waits::{Freshness, LOOK_UP_INTERVAL, Question, REQUEST_WAIT_MAX, Wait, WaitId};
 use crate::MEMORY;
 
 impl ShardClient {
@@ -79,7 +79,7 @@ impl ShardClient {
             }
             Question::Open(key) => {
                 let is_patient = now < wait.since + REQUEST_WAIT_MAX || self.is_in_reach(now);
-                if !is_patient || !self.look_up(id, key, &mut wait.lookup) {
+                if !is_patient || !self.look_up(now, id, key, &mut wait.freshness) {
                     return self.give_up(now, wait, Error::TableSilent);
                 }
                 wait.check_later(now);
@@ -95,23 +95,19 @@ impl ShardClient {
 
     /// Whether a slow open would hear of a cancel in time. Only its own lookups can show that.
     /// No client knows an ID that was just made up.
-    fn look_up(&mut self, id: WaitId, key: RequestKey, lookup: &mut LastLookup) -> bool {
-        if self.holds[&key].opening.is_new || !lookup.is_over() {
+    fn look_up(&mut self, now: Duration, id: WaitId, key: RequestKey, it: &mut Freshness) -> bool {
+        if self.holds[&key].opening.is_new {
             return true;
         }
-        if lookup.is_awaited {
-            return false;
-        }
         // With no lease yet, it may have no links either, and so asks at each check.
-        if self.is_ready() {
-            *lookup = lookup.next();
+        if it.count_check() || !self.is_ready() {
+            self.send_lookup(id, key, it.check);
         }
-        self.send_lookup(id, key, *lookup);
-        true
+        it.is_enough(now, self.links.broke_at)
     }
 
-    pub(super) fn send_lookup(&mut self, id: WaitId, key: RequestKey, lookup: LastLookup) {
-        self.slow_opens.push([(id.lookup_number(lookup.round), key)].into_iter());
+    pub(super) fn send_lookup(&mut self, id: WaitId, key: RequestKey, check: u8) {
+        self.slow_opens.push([(id.lookup_number(check), key)].into_iter());
     }
 
     /// Ends the slow opens whose IDs a replica knows to be cancelled. That needs no leader and no disk.
@@ -125,9 +121,11 @@ impl ShardClient {
     ) {
         let error = if is_news { Error::Cancelled } else { Error::TableSilent };
         for &(number, is_cancelled) in answers {
-            let Some((id, round)) = WaitId::of_lookup(number) else { continue };
+            let Some((id, check)) = WaitId::of_lookup(number) else { continue };
             let Some(mut wait) = self.waits.remove(id) else { continue };
-            wait.lookup.is_awaited &= !is_news || round != wait.lookup.round;
+            if is_news {
+                wait.freshness.note_answer(now, check);
+            }
             let has_answered =
                 self.session.as_ref().is_some_and(|it| now < it.answered_at + LOOK_UP_INTERVAL);
             match is_cancelled && (is_news || !has_answered || !self.is_ready()) {

@@ -55,8 +55,8 @@ impl ShardClient {
         let wait = wait.unwrap_or(Wait::new(now, Question::Open(key)));
         let wait_id = self.waits.next_id();
         hold.wait = Some(wait_id);
-        if wait.lookup.is_awaited {
-            self.send_lookup(wait_id, key, wait.lookup);
+        if wait.freshness.awaits_answer() {
+            self.send_lookup(wait_id, key, wait.freshness.check);
         }
         self.ask(now, wait_id, wait);
         Ok(())

@@ -44,6 +44,8 @@ pub(super) struct Links {
     /// By ordinal, each link that has broken, until another has been answered. It is in reach for as long as a
     /// silent one would be, since dialling again takes only a moment.
     broken: Vec<Option<Link>>,
+    /// When a link last broke.
+    pub(super) broke_at: Duration,
     dials: u64,
     /// When a replica last said that there is a leader.
     led_at: Option<Duration>,
@@ -102,6 +104,7 @@ impl Links {
             lease,
             links: vec![None; replicas],
             broken: vec![None; replicas],
+            broke_at: Duration::ZERO,
             dials: 0,
             led_at: None,
             ticked_at: Duration::ZERO,
@@ -134,7 +137,7 @@ impl Links {
             if link.asked_at.is_none() {
                 link.begin_wait(now, self.listened_by(now));
             }
-            self.broken[ordinal] = Some(link);
+            (self.broken[ordinal], self.broke_at) = (Some(link), now);
         }
     }
 

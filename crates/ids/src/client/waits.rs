@@ -17,11 +17,13 @@ pub(super) const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// An open asks whether its ID is cancelled at every third check, since the table tells only holders of a cancel.
-/// It is refused if the last lookup has had no answer by then, which is still within a cancel's 200 ms.
-/// Checks are counted, and not time, since an answer may be waiting for the same thread.
 const CHECKS_PER_LOOKUP: u8 = 3;
 pub(super) const LOOK_UP_INTERVAL: Duration =
     CHECK_INTERVAL.saturating_mul(CHECKS_PER_LOOKUP as u32);
+
+/// It is refused so many checks after the last lookup that was answered, which is within a cancel's 200 ms.
+/// Checks are counted, and not time, since an answer may be waiting for the same thread.
+const UNHEARD_CHECKS_MAX: u8 = 8;
 
 /// How long a cancel waits. It leaves half of the promised 200 ms to queues and the network.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -58,41 +60,61 @@ pub(super) struct Wait {
     pub(super) ask_at: Option<Duration>,
     /// When a cancel is to be passed on, or an open is to see whether the table is in reach.
     pub(super) check_at: Option<Duration>,
-    pub(super) lookup: LastLookup,
+    pub(super) freshness: Freshness,
     /// Why a cancel fails, if its deadline comes now.
     pub(super) error: Error,
     /// How long the table took to say that it waits for a gateway.
     pub(super) answered_after: Option<Duration>,
 }
 
-/// The last time that a slow open asked the replicas whether its ID is cancelled.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct LastLookup {
-    /// It tells this one's answers from those of earlier ones.
-    pub(super) round: u8,
-    pub(super) is_awaited: bool,
-    checks_left: u8,
+/// What a slow open has heard of whether its ID is cancelled. Its checks are numbered, and the numbers wrap.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Freshness {
+    pub(super) check: u8,
+    /// The last check whose lookup was answered, and when that answer came.
+    heard: (u8, Duration),
 }
 
-impl LastLookup {
-    /// Counts a check, and says whether another lookup is due.
-    pub(super) fn is_over(&mut self) -> bool {
-        self.checks_left = self.checks_left.saturating_sub(1);
-        self.checks_left == 0
+impl Freshness {
+    fn new(since: Duration) -> Self {
+        Self { check: CHECKS_PER_LOOKUP - 1, heard: (0, since) }
     }
 
-    pub(super) fn next(self) -> Self {
-        Self { round: self.round.wrapping_add(1), is_awaited: true, checks_left: CHECKS_PER_LOOKUP }
+    /// Counts a check, and says whether a lookup is due.
+    pub(super) fn count_check(&mut self) -> bool {
+        self.check = self.check.wrapping_add(1);
+        self.check.is_multiple_of(CHECKS_PER_LOOKUP)
+    }
+
+    pub(super) fn note_answer(&mut self, now: Duration, check: u8) {
+        if self.check.wrapping_sub(check) < self.unheard_checks() {
+            self.heard = (check, now);
+        }
+    }
+
+    /// Whether it would still hear of a cancel in time. A link that broke since may have lost its lookups.
+    pub(super) fn is_enough(&self, now: Duration, broke_at: Duration) -> bool {
+        let (_, heard_at) = self.heard;
+        self.unheard_checks() < UNHEARD_CHECKS_MAX
+            && (broke_at <= heard_at || now < heard_at + REQUEST_WAIT_MAX)
+    }
+
+    pub(super) fn awaits_answer(&self) -> bool {
+        self.unheard_checks() >= CHECKS_PER_LOOKUP
+    }
+
+    fn unheard_checks(&self) -> u8 {
+        self.check.wrapping_sub(self.heard.0)
     }
 }
 
 impl WaitId {
-    /// The number of its lookup in that round.
-    pub(super) fn lookup_number(self, round: u8) -> u64 {
-        OF_A_SLOW_OPEN | self.0 << u8::BITS | u64::from(round)
+    /// The number of its lookup at that check.
+    pub(super) fn lookup_number(self, check: u8) -> u64 {
+        OF_A_SLOW_OPEN | self.0 << u8::BITS | u64::from(check)
     }
 
-    /// The wait and the round of a lookup, if it is a slow open's.
+    /// The wait and the check of a lookup, if it is a slow open's.
     pub(super) fn of_lookup(number: u64) -> Option<(Self, u8)> {
         number.checked_sub(OF_A_SLOW_OPEN).map(|it| (Self(it >> u8::BITS), it as u8))
     }
@@ -109,7 +131,7 @@ impl Wait {
             since,
             ask_at: None,
             check_at: Some(since + check_after),
-            lookup: LastLookup::default(),
+            freshness: Freshness::new(since),
             error: Error::TableSilent,
             answered_after: None,
         }

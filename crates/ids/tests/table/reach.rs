@@ -237,8 +237,27 @@ fn a_cancel_ends_a_request_in_time_at_a_gateway_whose_calls_are_slow() {
             assert_eq!(fleet.cancel(1, id("a")), Ok(()));
             let is_its_end =
                 |it: &_| matches!(it, Event::Revoked { key, .. } if *key == id("a").key);
-            assert!(fleet.events_after(0, ms(0)).iter().any(is_its_end), "{delay} and {begins_at}");
+            let events = fleet.events_after(0, ms(15));
+            assert!(events.iter().any(is_its_end), "{delay} and {begins_at}");
         }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_near_enough_to_stay_in_the_rotation_refuses_no_request() {
+    for (round_trip, commit) in [(60, 70), (80, 50), (96, 40), (120, 30)] {
+        let mut fleet = Fleet::new(3);
+        fleet.sync_time = ms(commit);
+        fleet.gateways[0].delays = (ms(round_trip / 2), ms(round_trip / 2));
+        let mut opened = 0;
+        for request in 0..400 {
+            if request < 200 {
+                fleet.ask(&request.to_string()).unwrap();
+            }
+            let events = fleet.events_after(0, ms(5));
+            opened += events.iter().filter(|it| matches!(it, Event::Opened { .. })).count();
+        }
+        assert!(opened == 200, "{opened} with {round_trip} and {commit}");
     }
 }
 
