@@ -584,3 +584,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Cancels: 503 from a leader that is 15 ms away](a-cancel-waited-for-three-commits.md)
 - [Cancels: a request outlived its cancel's 200 by a second](a-request-outlived-its-cancel-on-slow-links.md)
 - [Five more ways in which a gateway refused a resume](five-more-refusals-of-a-resume.md)
+- [A healthy gateway stepped aside](a-healthy-gateway-stepped-aside.md)

@@ -249,15 +249,13 @@ fn a_gateway_that_is_near_enough_to_stay_in_the_rotation_refuses_no_request() {
         let mut fleet = Fleet::new(3);
         fleet.sync_time = ms(commit);
         fleet.gateways[0].delays = (ms(round_trip / 2), ms(round_trip / 2));
-        let mut opened = 0;
         for request in 0..400 {
-            if request < 200 {
-                fleet.ask(&request.to_string()).unwrap();
-            }
+            fleet.ask(&request.to_string()).unwrap();
             let events = fleet.events_after(0, ms(5));
-            opened += events.iter().filter(|it| matches!(it, Event::Opened { .. })).count();
+            // Until its first outcome, only heartbeats could show that the table is in reach.
+            let is_well = |it: &_| request < 50 || matches!(it, Event::Opened { .. });
+            assert!(events.iter().all(is_well), "{events:?} with {round_trip} and {commit}");
         }
-        assert!(opened == 200, "{opened} with {round_trip} and {commit}");
     }
 }
 
