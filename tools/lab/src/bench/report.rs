@@ -261,10 +261,10 @@ impl<'a> Report<'a> {
             format!("late_admitted={:.2}%", Figure(self.late_admitted_percent)),
             format!("failed_share={:.2}%", Figure(self.failed_percent)),
             format!("pause_max={}ms", self.longest_pause_ms),
+            format!("retried={}", self.retried.values().sum::<u64>()),
             format!("offered={:.1}/s", self.offered_per_s),
             format!("busy={}", self.busy),
             format!("failed={}", self.failed.values().sum::<u64>()),
-            format!("retried={}", self.retried.values().sum::<u64>()),
         ];
         figures.extend(self.batch.as_ref().map(BatchReport::last_line));
         figures.push(format!("wrong={}", self.wrong));
