@@ -238,11 +238,9 @@ fn a_gateway_that_stalls_leaves_with_its_streams_and_cancels_unless_all_share_th
 
 #[test]
 fn a_gateway_that_only_has_streams_stays_beside_an_idle_one() {
-    let stage = Stage::on_a_file();
-    let [busy, idle] = ["a", "b"].map(|name| stage.start(name));
-    stage.list(&[("a", &busy), ("b", &idle)]);
-    let [api, _] = [&busy, &idle].map(Lone::ready_api);
-    let mut streams = Vec::from_iter((0..100).map(|_| api.open(&Chat::new(1, ENDLESS))));
+    let fleet = crate::support::start("--gateways 2 --prefill 1 --decode 6");
+    let api = crate::support::gateway(&fleet, 0);
+    let mut streams = Vec::from_iter((0..150).map(|_| api.open(&Chat::new(1, ENDLESS))));
     wait_until("it to stay for a hundred tokens", || {
         (0..10).all(|_| {
             streams.iter_mut().for_each(|it| _ = it.read_events(10));
