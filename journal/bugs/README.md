@@ -585,3 +585,4 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Cancels: a request outlived its cancel's 200 by a second](a-request-outlived-its-cancel-on-slow-links.md)
 - [Five more ways in which a gateway refused a resume](five-more-refusals-of-a-resume.md)
 - [A healthy gateway stepped aside](a-healthy-gateway-stepped-aside.md)
+- [A gateway's restart turned a quiet fleet to prefill](a-gateways-restart-released-idle-workers.md)

@@ -140,6 +140,29 @@ fn new_workers_are_released_as_often_as_the_old_ones_though_no_prompts_queue() {
 }
 
 #[test]
+fn a_gateway_that_starts_takes_no_idle_worker_for_a_new_one() {
+    let members = Grid::packed().members;
+    let router = Router::new(&members[0], NodeId(1), "model".into(), TtftObjective::default());
+    let mut grid = Grid { queue_time: Duration::ZERO, ..Grid::new(router, members) };
+    grid.router.handle_members(grid.now, &grid.members);
+    grid.now += Duration::from_millis(100);
+    grid.router.tick(grid.now);
+    grid.take_actions();
+    let links = Vec::from_iter(grid.router.links.iter().map(|it| it.id));
+    let released = &grid.router.neighbourhood.decodes.clone()[..3];
+    for link in links {
+        if released.contains(&link.node) {
+            let turn = Turn { stage: Role::Prefill, are_prompts_queueing: false };
+            grid.router.handle_reply(grid.now, link, &Reply::Turned(turn));
+        }
+        let load = Load { free_tokens: 100_000, ..Load::default() };
+        grid.router.handle_reply(grid.now, link, &Reply::Load(load));
+    }
+    grid.relist(|_| ());
+    assert_eq!(Vec::from_iter(grid.turns().into_iter().filter(|it| it.1 == Role::Prefill)), []);
+}
+
+#[test]
 fn a_gateway_that_reaches_only_one_stage_changes_no_role_for_the_others() {
     for lost in [Role::Prefill, Role::Decode] {
         let mut router = idle_fleet(false);
