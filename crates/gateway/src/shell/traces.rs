@@ -81,6 +81,8 @@ impl Tracer {
     ) -> Option<Box<Trace>> {
         let by_lot = || rand::random::<f64>() < self.share;
         parent.map_or_else(by_lot, |parent| parent.is_sampled).then(|| {
+            // Another thread read that time, perhaps after this one had read `now`.
+            let rendered_at = rendered_at.min(now);
             let began = rendered_at.saturating_sub(render_time);
             Box::new(Trace {
                 parent,
@@ -126,5 +128,17 @@ impl Trace {
         } else if self.events.len() < EVENTS_MAX {
             self.events.push(event);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trace_begins_no_later_than_its_first_event() {
+        let (now, (tracer, _queue)) = (Duration::from_secs(1), Tracer::new(1.0));
+        let trace = tracer.begin(now, (2 * now, Duration::ZERO), None).unwrap();
+        assert_eq!((trace.began, trace.rendered_at), (now, now));
     }
 }

@@ -150,7 +150,7 @@ fn child(finished: &FinishedTrace, root: &Span, name: &'static str, time: Range<
 }
 
 fn unix_nanoseconds(finished: &FinishedTrace, time: Duration) -> String {
-    let time = finished.trace.began_on_the_calendar + (time - finished.trace.began);
+    let time = finished.trace.began_on_the_calendar + time.saturating_sub(finished.trace.began);
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_string()
 }
 
