@@ -586,3 +586,5 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [Five more ways in which a gateway refused a resume](five-more-refusals-of-a-resume.md)
 - [A healthy gateway stepped aside](a-healthy-gateway-stepped-aside.md)
 - [A gateway's restart turned a quiet fleet to prefill](a-gateways-restart-released-idle-workers.md)
+- [A gateway that exported traces crashed](a-gateway-that-exported-traces-crashed.md)
+- [What the simulator found in the work on speed](what-the-simulator-found-in-the-work-on-speed.md)

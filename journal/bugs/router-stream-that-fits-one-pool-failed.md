@@ -10,7 +10,7 @@
 
 A draining worker had the same exception, and the check overlooked every draining worker. One now does both stages only if no other with its weights is in service, and the check holds it to that.
 
-**No fix is possible** while only a model's last worker may do both stages. The restart lost the pages, so the whole sequence needs a pass and then steps. Each needs all of it in that machine's own pool, and only one machine has such a pool. So this is open.
+Its source now needs room only for what it has so far, which mends that seed. Once it has outgrown every other pool, **no fix is possible** while only a model's last worker may do both stages. The restart lost the pages, so the whole sequence needs a pass and then steps. Each needs all of it in that machine's own pool, and only one machine has such a pool. So this is open.
 
 **The test**, expected to fail, is `a_stream_that_fits_only_one_pool_outlives_a_restart_of_that_worker`.
 

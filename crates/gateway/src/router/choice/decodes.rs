@@ -78,7 +78,7 @@ impl<'a> Choice<'a> {
         let willing = decodes.iter().copied().filter(is_willing);
         let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
         let (fitness, gap, streams) = cost(lightest);
-        let streams_max = streams + streams / 8 + FEW_MORE_STREAMS;
+        let streams_max = streams.saturating_add(streams / 8 + FEW_MORE_STREAMS);
         let keeps_conversations =
             source.1.capabilities.is_measured && source.1.capabilities.caches_answers;
         let is_within = |gap_max| move |decode: &&Link<Worker>| matches!(cost(decode), (its, gap, _) if its == fitness && gap <= gap_max);
