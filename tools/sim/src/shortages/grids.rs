@@ -99,17 +99,61 @@ fn a_nodes_coming_or_going_moves_no_others_stream() {
     assert!(drained > 0 && moved == drained, "{moved} moved, of {drained}");
 }
 
-/// A pool holds two of the streams, which fill three fifths of the fleet.
-#[test]
-fn two_gateways_use_the_workers_of_six_that_are_idle() {
-    let mut scenario =
-        elastic(8, 12, 200, 300).sending(MODEST, ask(2000, 150), every(13, 1000..16_000));
+impl Scenario {
+    /// Only the first so many gateways get requests.
+    fn sent_to_first(mut self, gateways: usize) -> Self {
+        for (number, script) in self.scripts.iter_mut().enumerate() {
+            script.gateway = Some(ProcessId(number % gateways));
+        }
+        self
+    }
+}
+
+/// How many of the requests from then on got `busy`.
+fn refused(records: &Records, from_ms: u64) -> usize {
+    let asked = records.0.iter().filter(|it| it.due >= Duration::from_millis(from_ms));
+    asked.filter(|it| it.fate() == Fate::Busy).count()
+}
+
+/// A pool holds two of the streams.
+fn small_pools(gateways: usize, apart_ms: usize) -> Scenario {
+    let mut scenario = elastic(gateways, 12, 200, 300).sending(
+        MODEST,
+        ask(2000, 150),
+        every(apart_ms, 1000..16_000),
+    );
     scenario.setup.is_elastic = false;
     scenario.setup.prefill_pages = 3000;
-    for (number, script) in scenario.scripts.iter_mut().enumerate() {
-        script.gateway = Some(ProcessId(number % 2));
+    scenario
+}
+
+/// The streams fill three fifths of the fleet.
+#[test]
+fn two_gateways_use_the_workers_of_six_that_are_idle() {
+    assert_eq!(refused(&small_pools(8, 13).sent_to_first(2).until(20_000), 0), 0);
+}
+
+/// The prompts need more workers than one gateway's share, and the streams hardly any.
+#[test]
+fn one_gateways_prompts_use_the_workers_of_five_that_are_idle() {
+    let mut prompts =
+        elastic(6, 4, 130, 20_000).sending(MODEST, ask(12_000, 2), every(2, 1000..12_000));
+    prompts.setup.slow_prefills = 4 + 130;
+    let records = prompts.sent_to_first(1).until(14_000);
+    assert_eq!(refused(&records, 10_000), 0);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The streams fill the fleet. Each busy gateway takes a part of it, and they do not ask each other which.
+    #[test]
+    #[should_panic(expected = "workers were left unused")]
+    fn a_few_busy_gateways_of_many_use_every_worker() {
+        let refused_through =
+            |gateways| refused(&small_pools(64, 8).sent_to_first(gateways).until(20_000), 8000);
+        let [all, few] = [64, 8].map(refused_through);
+        assert!(all < 10, "the control refused {all} of 1,000");
+        assert!(few < 10, "workers were left unused: {few} of 1,000 were refused, against {all}");
     }
-    let Records(records) = scenario.until(20_000);
-    let refused = records.iter().filter(|it| it.fate() == Fate::Busy).count();
-    assert_eq!(refused, 0, "of {}", records.len());
 }
