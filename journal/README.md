@@ -202,6 +202,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A verdict on the last changes to tests](a-verdict-on-the-last-changes-to-tests.md)
 - [A verdict on the tests that changed with the first fixes after 0e5492c2](a-verdict-on-the-tests-of-the-first-fixes.md)
 - [A verdict on the tests of the second fixes](a-verdict-on-the-tests-of-the-second-fixes.md)
+- [A verdict on the tests of the work on speed](a-verdict-on-the-tests-of-the-work-on-speed.md)
 - [A zone lost among 300 workers](a-zone-lost-among-300-workers.md)
 - [The age of a message](the-age-of-a-message.md)
 - [A frozen gateway that the kernel woke](a-frozen-gateway-that-the-kernel-woke.md)

@@ -84,7 +84,8 @@ impl Grid {
     fn successor_of(&mut self, leaver: LinkId, successor: Option<NodeId>) -> LinkId {
         let offer = Box::new(CacheOffer { successor, ..CacheOffer::default() });
         self.router.handle_reply(self.now, leaver, &Reply::OfferCache(offer));
-        self.take_actions();
+        // It may have to be dialled first.
+        (0..2).for_each(|_| self.take_actions());
         self.calls.iter().rfind(|it| matches!(it.1, Call::TakeCache(_))).expect("one is asked").0
     }
 
@@ -204,6 +205,20 @@ fn a_cache_goes_to_a_new_worker_and_not_to_one_that_is_only_new_to_the_rows() {
     grid.relist(|members| members.extend(new));
     grid.remove_all_but(&ids, 5);
     assert!(ids.contains(&grid.successor_of(grid.a_hub(), None).node));
+}
+
+#[test]
+fn a_cache_goes_to_a_new_worker_in_other_gateways_rows_before_an_old_one_in_its_own() {
+    let mut grid = Grid::packed();
+    let is_in_other_rows = |new: &Member| {
+        let members = grid.members.iter().chain([new]).map(|it| (it.id(), it));
+        !Neighbourhood::of(&grid.members[0], members, 1.0, 0).decodes.contains(&new.id())
+    };
+    let mut new = (0..20).map(|it| Member::new(format!("new{it}"), Role::Decode, ""));
+    let new = new.find(is_in_other_rows).expect("most are");
+    grid.relist(|members| members.push(new.clone()));
+    assert!(grid.router.links.get(new.id()).is_none());
+    assert_eq!(grid.successor_of(grid.a_hub(), None).node, new.id());
 }
 
 #[test]
