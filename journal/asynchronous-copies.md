@@ -3,7 +3,7 @@
 **Problem.** [On an H200](the-first-run-on-a-gpu.md), a first token took 4 to 6 times as long as with NIXL, mostly in `copy_out`, which ran at 1.3 GB/s of the link's 55.
 Copies ran on the model's thread, a layer at a time, through memory that was not pinned. So 60 streams had an ITL of 15.9 ms against 5.9. And decode checked and loaded nothing until a prompt's last page had come.
 
-**Nothing here has run on a GPU.** [The last section](#the-tries-on-a-gpu) has the tries.
+**These copies have run on a GPU [only once](#on-an-h200)**, after the sections before that one were written.
 
 ## When may a block be read?
 
@@ -131,13 +131,14 @@ Rehearsing found a race in the script's own warm-up, which is mended, and it no 
 | One of a 70B model's eight ranks | 28.1; 29.0; 29.9 | 32.5; 36.6; 34.6 | 53% and 69% |
 | MLA | 35.5; 37.4; 36.1 | 37.3; 40.8; 41.9 | 66% and 81% |
 
-**That misses the goal of 80%** in five of six. Aborts, preemptions and late writes did not run there.
+**That misses the goal of 80%** in five of six.
+The script hung up on a random third of its requests, within a second, and asked again. It counted neither how many were still running then, nor aborts during a copy, and checked for no leak. It forced no preemption or late write.
 One thing to look at there: a page's seal makes the pool's stride 16 bytes more than a multiple of 128, which may slow a DMA.
 
 ## Tries to run faults on a GPU
 
-Aborts, preemptions and late writes have not run on a GPU with these copies, and nor have sliding windows or FP8 in a test that can tell a wrong page from noise.
-On 10 January 2027 an H200 was asked for at 18:18, 18:30, 18:42, 18:57 and 19:35 UTC, after eleven tries earlier that day. None started. Nor did one at 21:42, 21:54, 22:06, 22:18 or 22:30.
+Nothing has run on a GPU since 4f8149b0. Aborts during a copy, preemptions and late writes are untested there with these copies, and so are sliding windows or FP8 in a test that can tell a wrong page from noise.
+On 10 January 2027 an H200 was asked for at 18:18, 18:30, 18:42, 18:57 and 19:35 UTC, after eleven tries earlier that day. None started. Nor did one at 21:42, 21:54, 22:06, 22:18, 22:30 or 22:42.
 
 `tools/gpu/run.py answers` now has the tests that are waiting for one. Its cases `serial` and `bytes` need no batch invariance, so they can tell a wrong page from noise with sliding windows and FP8.
 On a CPU, whose streams do nothing, one run of each gave:
