@@ -18,6 +18,9 @@
 
 **What it costs.** Resumes can keep a drain going until `--drain-timeout`. A resume whose model has really been removed gets its error after a minute, and not at once.
 
+Any request with a well-formed `Last-Event-ID` may also upload 32 MiB, for up to 240 s, before the 413 of a model that takes 8. Its limit cannot be known sooner: only the body names the model, the table's log is checked against a parsed body, and a gateway cannot tell whether it has met every model.
+Each byte counts against its tenant's memory as it comes, as a new request's does, and a pause of 10 s still ends it. So a tenant can hold its share for longer with one request, but can hold no more.
+
 **What is left.** These waits come [before the status line](../../docs/known-issues.md#a-resume-waits-in-silence). The table's log is checked against a parsed body, and only the body says whether the answer is streamed.
 
 **A test changed.** The second row's test kept the model's workers frozen for ever, and wanted a 200. It now thaws them, and also checks the tokens. What it first asked is still expected to fail, as `a_resume_has_its_200_before_its_gateway_has_met_its_model`.
