@@ -457,6 +457,8 @@ These are from after 0e5492c2. An entry says so if its bug is still open.
 - [The gateway's check passed invalid values, and failed valid ones](gaps-in-the-check-of-a-schema.md)
 - [The schema check skipped large patterns, and failed valid trees, enums and numbers](schema-check-skipped-large-patterns.md)
 - [`stop` cut an answer that then broke its `regex`, with 200](stop-cut-a-constrained-answer.md)
+- [A long valid answer that `stop` cut got `invalid_answer`](a-long-cut-answer-ran-out-of-time.md)
+- [The check of a cut answer held a render, and could kill every renderer](a-check-was-sent-to-every-renderer.md)
 - [A string with a pattern, or one of Kimi K3's with a length, was changed at a tag](patterns-and-kimis-lengths-changed-strings.md)
 - [A client's own structural tag could pass for one that the gateway checks](a-client-could-mark-its-tag-as-checked.md)
 - [Tenants waited in each other's queues for parsers, listeners and renders](tenants-waited-in-each-others-queues.md)

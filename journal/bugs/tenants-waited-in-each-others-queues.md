@@ -9,7 +9,7 @@
 
 **Not chosen.** No limit at the gateway, since the renderer counts too. Each render is a connection, and thousands of tenants would open one each. A limit of 64 alone would be filled by 16 tenants.
 
-**What stays.** 52 tenants with slow renders fill the 64. A newcomer then waits behind one render of each other tenant, and the 12.
+**What stays.** 52 tenants with slow renders fill the 64. A newcomer then waits behind one render of each other tenant, and the 12. That is [a known issue](../../docs/known-issues.md#fair-shares-are-approximate).
 
 **The cost.** A busy gateway with many tenants gives a renderer up to 64 renders at once, where it gave 16. That was not measured under load. A long body, or an upload, takes a lock and may allocate a queue.
 

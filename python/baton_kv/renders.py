@@ -25,7 +25,7 @@ from .grammars import (
 from .hooks import find
 from .images import check_images, with_images
 from .segments import OWNER
-from .trials import Trials, Unfit, Untried
+from .trials import CANNOT_END, Trials, Unfit, Untried
 from .turns import Abandoned, Turns
 
 # Only a body with one of these is parsed here.
@@ -153,8 +153,11 @@ async def judge(trials: Trials, scope: Scope, receive: Receive) -> Response:
         grammar = _grammar(rendered["sampling_params"]["structured_outputs"])
         await trials.run(_query(scope, "tenant"), grammar, answer)
     except Unfit as error:
-        why = f"The model's answer is of no use: `stop` has ended it, and {error}."
-        return JSONResponse({"error": {"message": why}}, 400)
+        if str(error) == CANNOT_END:
+            why = f"The model's answer is of no use: `stop` has ended it, and {error}."
+            return JSONResponse({"error": {"message": why}}, 400)
+        why = f"What `stop` has left of the answer cannot be held to its grammar: {error}."
+        return JSONResponse({"error": {"message": why}}, 422)
     except Untried:
         return Response(status_code=429)
     return Response()

@@ -17,6 +17,7 @@ from pydantic import BaseModel, Field
 from test_arguments import FORMATS, run_parser
 from trier import Trier, schema
 
+from baton_kv import renders
 from baton_kv.grammars import Grammar
 from baton_kv.trials import TRIALS_MAX, Unfit, Untried
 
@@ -220,6 +221,24 @@ SLOW = record(**{f"p{it}": {"type": "number", "maximum": it + 0.5} for it in ran
 def test_a_schema_that_would_harm_an_engine_fails(trier: Trier, rules: Json) -> None:
     with pytest.raises(Unfit):
         trier.run(schema(rules))
+
+
+def status_of_cut(trier: Trier, grammar: str, answer: str) -> int:
+    body = json.dumps([{"sampling_params": {"structured_outputs": {"grammar": grammar}}}, answer])
+    receive = mock.AsyncMock(return_value={"type": "http.request", "body": body.encode()})
+    judged = renders.judge(trier.trials, {"type": "http", "query_string": b""}, receive)
+    return trier.loop.run_until_complete(judged).status_code
+
+
+@pytest.mark.parametrize(("end", "status"), [(".", 200), ("", 400)])
+def test_a_long_answer_that_stop_cuts_is_followed_to_its_end(
+    trier: Trier, end: str, status: int
+) -> None:
+    assert status_of_cut(trier, 'root ::= [a-z ]* "."', "yes " * 50_000 + end) == status
+
+
+def test_an_answer_that_is_too_costly_to_follow_is_neither_passed_nor_blamed(trier: Trier) -> None:
+    assert status_of_cut(trier, 'root ::= root root | "a"', "a" * 3000) == 422
 
 
 def test_a_trial_that_gets_no_cpu_for_a_while_still_passes(trier: Trier) -> None:

@@ -150,23 +150,53 @@ impl Renderers {
         rendered: &str,
         content: &str,
     ) -> Result<(), Error> {
-        let (path, began) = (format!("/judge?{}", on_behalf_of(tenant, "")), awake_now());
+        let path = format!("{}/judge?{}", self.prefix, on_behalf_of(tenant, ""));
         let body = Bytes::from(format!("[{rendered},{}]", Value::from(content)));
-        let _turn = self.turn(tenant, 1).await;
+        let (digest, began) = (BodyDigest::of("/judge", &body), awake_now());
         loop {
-            match self.post(&path, |_| body.clone()).await {
-                Ok(_) => return Ok(()),
+            let check = async {
+                let (status, answer) = self.send(&path, |_| body.clone()).await?;
+                read(status, answer).map(drop).map_err(|error| match status {
+                    StatusCode::BAD_REQUEST => {
+                        Code::InvalidAnswer.saying(error.message.to_string())
+                    }
+                    // A renderer of 0.2.0 has no such route.
+                    StatusCode::NOT_FOUND => UNJUDGED,
+                    _ => error,
+                })
+            };
+            match self.in_turn(tenant, 1, digest, check).await {
                 Err(error) if [NO_ANSWER, DIED, Error::BUSY].contains(&error) => {
                     if awake_now() - began > RESUME_PATIENCE {
                         return Err(NO_ANSWER);
                     }
                     sleep(HEDGE_AFTER).await;
                 }
-                // A renderer of 0.2.0 has no such route.
-                Err(Error { code: Code::Unavailable, .. }) => return Err(UNJUDGED),
-                Err(error) => return Err(Code::InvalidAnswer.saying(error.message.to_string())),
+                verdict => return verdict,
             }
         }
+    }
+
+    /// Makes a call that sends that body, unless too many servers have died under it.
+    async fn in_turn<T>(
+        &self,
+        tenant: Tenant,
+        weight: usize,
+        body: BodyDigest,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let _turn = self.turn(tenant, weight).await;
+        if self.suspects.lock().is_barred(self.met_at.elapsed(), tenant, body) {
+            return Err(Error::HARMFUL);
+        }
+        let answer = call.await;
+        if answer.as_ref().err() == Some(&DIED) {
+            let suspect = Suspect { tenant, body, was_running: false, is_culprit: None };
+            self.suspects.lock().add(self.met_at.elapsed(), vec![suspect]);
+        } else if answer.is_ok() {
+            self.suspects.lock().clear(tenant, body);
+        }
+        answer
     }
 
     /// Returns the permits for one render.
@@ -192,11 +222,8 @@ impl Renderers {
         if let WaitLimit::For(time, _) = &mut limit {
             *time = (*time).max(RENDER_WAIT_MAX + more);
         }
+        let weight = draft.weight;
         let render = async {
-            let _turn = self.turn(tenant, draft.weight).await;
-            if self.suspects.lock().is_barred(self.met_at.elapsed(), tenant, body) {
-                return Err(Error::HARMFUL);
-            }
             let query = on_behalf_of(tenant, &draft.cache_salt);
             let step = if TOKENIZERS.contains(&draft.rendered_as) { "" } else { "/render" };
             let time = draft.began.and_then(|it| it.rendered_at);
@@ -207,14 +234,7 @@ impl Renderers {
             // A resume may send it again.
             posted.inspect_err(|_| draft.request = request.into())
         };
-        let rendered = limit.apply(render).await.flatten();
-        if rendered == Err(DIED) {
-            let suspect = Suspect { tenant, body, was_running: false, is_culprit: None };
-            self.suspects.lock().add(self.met_at.elapsed(), vec![suspect]);
-        } else if rendered.is_ok() {
-            self.suspects.lock().clear(tenant, body);
-        }
-        rendered
+        limit.apply(self.in_turn(tenant, weight, body, render)).await.flatten()
     }
 
     /// `json` makes the body for a server with that context.
@@ -224,24 +244,7 @@ impl Renderers {
         json: impl FnMut(Option<usize>) -> Bytes,
     ) -> Result<Bytes, Error> {
         let (status, body) = self.send(&format!("{}{path}", self.prefix), json).await?;
-        if status.is_success() {
-            return Ok(body);
-        }
-        // It may quote all of the request.
-        let start = String::from_utf8_lossy(&body[..body.len().min(2000)]);
-        let error: Value = serde_json::from_str(&start).unwrap_or_default();
-        let why = error["error"]["message"].as_str().unwrap_or(&start);
-        Err(match status {
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_FOUND => {
-                Code::Unavailable.saying(format!("This gateway's vLLM is not set up for it: {why}"))
-            }
-            StatusCode::TOO_MANY_REQUESTS => Error::BUSY,
-            // What one vLLM cannot render, no other can, whatever status it gives that.
-            _ => {
-                let param = error["error"]["param"].as_str().and_then(fields::named);
-                refusal(param, why)
-            }
-        })
+        read(status, body)
     }
 
     /// That server has another model, and must not hold this one up if it hangs.
@@ -271,6 +274,27 @@ impl Renderers {
         }
         Err(NO_ANSWER)
     }
+}
+
+fn read(status: StatusCode, body: Bytes) -> Result<Bytes, Error> {
+    if status.is_success() {
+        return Ok(body);
+    }
+    // It may quote all of the request.
+    let start = String::from_utf8_lossy(&body[..body.len().min(2000)]);
+    let error: Value = serde_json::from_str(&start).unwrap_or_default();
+    let why = error["error"]["message"].as_str().unwrap_or(&start);
+    Err(match status {
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_FOUND => {
+            Code::Unavailable.saying(format!("This gateway's vLLM is not set up for it: {why}"))
+        }
+        StatusCode::TOO_MANY_REQUESTS => Error::BUSY,
+        // What one vLLM cannot render, no other can, whatever status it gives that.
+        _ => {
+            let param = error["error"]["param"].as_str().and_then(fields::named);
+            refusal(param, why)
+        }
+    })
 }
 
 /// Says that a prompt is too long in the words that clients look for, and otherwise what vLLM said.
@@ -448,27 +472,53 @@ mod tests {
 
     #[tokio::test]
     async fn no_tenant_waits_while_dozens_of_others_have_all_the_renders_that_they_may() {
+        greet_beside_slow_tenants(50).await;
+    }
+
+    async fn greet_beside_slow_tenants(tenants: usize) {
         let vllm = Vllm::meet(vec![renderer(|| Some(200)).await]).await.unwrap();
         let (renderers, mut context) = (&vllm.renderers, Context::from_waker(Waker::noop()));
-        let others = (1..=50u128).flat_map(|it| [Tenant(it.to_be_bytes()); 2 * RENDERS_EACH_MAX]);
+        let others =
+            (1..=tenants as u128).flat_map(|it| [Tenant(it.to_be_bytes()); 2 * RENDERS_EACH_MAX]);
         let mut turns =
             Vec::from_iter(others.map(|it| Box::pin(unconstrained(renderers.turn(it, 1)))));
         let polled = Vec::from_iter(turns.iter_mut().map(|it| it.as_mut().poll(&mut context)));
         let renders = tokio::join!(render_a_greeting(&vllm), render_a_greeting(&vllm));
-        assert_eq!(renders, (Ok(()), Ok(())));
-        assert_eq!(polled.iter().filter(|it| it.is_ready()).count(), 50 + SHARED_RENDERS);
+        assert_eq!(renders, (Ok(()), Ok(())), "the newcomer has waited");
+        assert_eq!(polled.iter().filter(|it| it.is_ready()).count(), tenants + SHARED_RENDERS);
     }
 
     #[tokio::test]
     async fn a_verdict_outlasts_a_busy_or_lost_renderer_and_only_its_200_passes_an_answer() {
         let invalid = Err(Code::InvalidAnswer);
-        for (last, verdict) in [(200, Ok(())), (400, invalid), (404, invalid)] {
+        let too_costly = (422, Err(Code::InvalidRequest));
+        for (last, verdict) in [(200, Ok(())), (400, invalid), (404, invalid), too_costly] {
             let mut statuses = [None, Some(429), Some(last)].into_iter();
             let server = renderer(move || statuses.next()?).await;
             let vllm = Vllm::meet(vec![server]).await.unwrap();
             let judged = vllm.renderers.judge(Tenant([0; 16]), "{}", "yes").await;
             assert_eq!(judged.map_err(|it| it.code), verdict);
         }
+    }
+
+    #[tokio::test]
+    async fn an_answers_check_kills_no_more_than_two_renderers() {
+        let bodies = Arc::new(AtomicUsize::new(0));
+        let vllm = Vllm::meet(vec![fragile_renderer(bodies.clone()).await]).await.unwrap();
+        for _ in 0..2 {
+            let judged = vllm.renderers.judge(Tenant([0; 16]), "{}", "yes").await;
+            assert_eq!((judged, bodies.load(Ordering::Relaxed)), (Err(Error::HARMFUL), 2));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_check_holds_no_render_between_its_tries() {
+        let vllm = Vllm::meet(vec![renderer(|| None).await]).await.unwrap();
+        // So a try fails at once.
+        vllm.set_servers(Vec::new());
+        let mut judged = Box::pin(vllm.renderers.judge(Tenant([0; 16]), "{}", "yes"));
+        assert!(judged.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert_eq!(vllm.renderers.renders.available_permits(), RENDERS_MAX);
     }
 
     #[tokio::test]
@@ -532,5 +582,15 @@ mod tests {
         let servers = [vec![starting], vec![silent; 50]].concat();
         let found = timeout(25 * HEDGE_AFTER, find(&servers, "/baton/as/m", |_| ())).await;
         assert_eq!(found.unwrap().unwrap().0.address(), servers[0].address());
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[tokio::test]
+        #[should_panic(expected = "the newcomer has waited")]
+        async fn no_tenant_waits_behind_the_slow_renders_of_fifty_two_others() {
+            greet_beside_slow_tenants(52).await;
+        }
     }
 }
