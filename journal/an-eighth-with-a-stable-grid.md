@@ -1,5 +1,8 @@
 # An eighth of the target, with a stable grid
 
+**The run missed its goals, and [a bug in the export of traces](bugs/a-gateway-that-exported-traces-crashed.md) crashed ten gateways in it.** The upgrade moved only the streams that it had to, and kept its hits.
+No token was wrong, missing or repeated, of 1.5 billion. The crash is mended, but nothing has run at this size since, so we do not know what goodput would have been without it.
+
 ## What only more machines can answer
 
 This was written before the run. [The last runs at size](the-target-on-one-worker.md) missed in an upgrade, after a lost zone, and at gateways whose machines stalled. The mends have been tried only in the simulator, which has no CPU and no stalls, and on one machine, which cannot carry a large grid with its load.
@@ -42,3 +45,157 @@ The upgrade is to the same build, so it shows what restarts cost, and nothing of
 A draining worker's streams are counted at its signal, and at their most while it drains, since it may serve on. Gateways count the streams that move, for whatever cause.
 
 Three things differ from the earlier eighths besides the build, so no difference in the figures is the build's alone: the clients' own machines, which add a link to every timing; an upgrade that is slower, and in the manual's order; and a lost zone whose gateways fall silent, where they used to be killed.
+
+## The results
+
+It was one run, with seed 9911, of f3e740fe in the `quick` build. The machines were not picked, and vary in speed: a fixed piece of work took 0.9 to 2.2 ms on the gateways', and three of the workers' lost half of the peak to their hypervisor.
+Tunnels that use their cores joined them, with round trips of 2 ms or more. 10% of the seconds were void, so no promise about time is proven.
+
+| The goal | Measured | |
+|---|---|---|
+| The peak is 99% good | Chat 99.53%, agents **98.83%** | Missed |
+| So is every minute of the upgrade | Chat in three minutes of seven, and agents in one | Missed |
+| Hits fall by two points at most | Agents' were 90.1% at the peak, 91.9% before the workers' turn, and 90.4% at worst. Chat's were 47.4%, 49.4% and 47.4% | Met |
+| At most 1.2 times the draining workers' streams move | 53,744 moved, for any cause, and those workers had 51,754 at their signals: 1.04 | Met |
+| Chat is 99% good within 60 s of a zone's loss | Never. Its best ten seconds were 97.2% | Missed |
+
+| Seconds | | Gateways that crashed, at second | Gateways left | Chat good, % | Agents good, % | Agents' hits, % | `busy` | Longest pause, s |
+|---|---|---|---|---|---|---|---|---|
+| 0 to 240 | Caches fill | 122, 213 | 13 | 99.63 | 97.51 | 78.1 | 965 | 1.3 |
+| 240 to 300 | The peak | | 13 | 99.81 | 99.47 | 89.3 | 0 | 1.4 |
+| 300 to 360 | | 329 | 12 | 99.26 | **98.20** | 90.9 | 318 | 1.6 |
+| 360 to 420 | Replicas | 393 | 11 | **97.87** | **96.23** | 91.9 | 2,081 | 2.0 |
+| 420 to 480 | Workers | | 11 | **98.61** | **96.15** | 90.9 | 4,753 | 1.6 |
+| 480 to 540 | | | 11 | **98.17** | **95.84** | 92.2 | 5,971 | 2.8 |
+| 540 to 600 | | | 11 | **98.43** | **96.02** | 90.4 | 4,793 | 1.0 |
+| 600 to 660 | | | 11 | 99.28 | **98.31** | 91.7 | 1,793 | 1.1 |
+| 660 to 720 | | | 11 | 99.53 | **98.47** | 91.0 | 1,534 | 0.8 |
+| 720 to 780 | Gateways, the dead too | | 15 | 100.00 | 99.54 | 91.7 | 111 | 0.3 |
+| 780 to 840 | The last drains | 785 | 14 | 99.71 | 99.30 | 92.1 | 60 | 1.0 |
+| 840 to 850 | A zone is lost | | 9 | 28.0 | 4.3 | 91.2 | 16,989 | 20 |
+| 850 to 880, by tens | | | 9 | 93.0; 97.2; 94.2 | 39.0; 85.7; 83.3 | 68 to 74 | 6,199 | 3.8 |
+| 880 to 930, likewise | | 885, 907, 911, 929 | 5 | 18 to 82 | 15 to 71 | 78 to 87 | 69,571 | 20 |
+| 930 to 960 | | 940 | 4 | **0** | **0** | | 139,711 | 24 |
+
+Nothing restarted a gateway that crashed, until its turn in the upgrade. The zone had neither shard's leader, so its loss needed no election.
+Over the whole run, 266 of chat's 55,922 cancels and deadlines were late in seconds that were not void, and 390 of its 31,235 cancels got 503.
+
+## What failed
+
+**76,263 streams resumed, and none ended with an error.** 19,029 of those were the lost zone's, and nearly all others a crashed gateway's. No ID had a second text.
+
+| Requests | How they ended | The cause |
+|---|---|---|
+| 18 | Begun, and counted as failed when the run stopped | All were at one of the last four gateways, whose tokens waited 7 s. It was still sending tokens |
+| 1,393 | No token when the run stopped | Retries that were sent to that gateway in the last three seconds |
+| 25,537, and 1,117 of batch work | `busy`, after an earlier try had got `unavailable` | After 884 s, when too few gateways were left. A third said "The ID table is busy" |
+| 11 | The same | In the 43 s after the zone's loss |
+| 2 | The same | Agents' prompts of 246,000 and 165,000 tokens, at 0 and 141 s, whose first token did not come in time |
+
+## Why requests missed
+
+| When | Misses | Share | The cause |
+|---|---|---|---|
+| The peak | 3,307 | 52% | Their gateway crashed. Nearly all resumed, but after a pause of over 500 ms. They are also 52% of agents' misses |
+| | | 34% | Other pauses. They came at several gateways at once, so we believe that workers' machines stalled. Not traced |
+| | | 9% | `busy`, nearly all from two gateways as they took over the crashed one's streams |
+| Replicas' and workers' turns | 27,852 | 74% | `busy`. 95% of the upgrade's came from a gateway whose tokens were queueing, and 65% from one gateway. See below |
+| | | 14% | Their gateway crashed |
+| | | 6% | Other pauses. Over a third were at two gateways that took over the crashed one's streams |
+| | | 4% | A late first token after refused connections. The generator tries dead addresses too, which we take to mean that none of its six passed its check |
+| 20 to 44 s after the zone's loss | 5,521 | 51% | `busy`, three quarters of it from gateways whose tokens were queueing |
+| | | 44% | Slow tokens. Steps took 46 ms of their 50, since lost caches gave passes 36 to 39% of the workers' time |
+
+**The upgrade's misses were the gateways', and not the workers'.** Passes took 11 to 13% of the workers' time, as at the peak, and steps were 2 ms shorter.
+But three of the four dead gateways were among the same clients' six. When two more of those six stepped aside, all of those clients called the last one.
+From 420 to 430 s it got 1,070 requests a second, where an even share of 15 is 370. Its tokens waited 234 ms, so it shed 3,969 requests, and then stepped aside itself. It shed thousands twice more in the next three minutes.
+
+**So gateways did take turns to leave.** From 360 to 720 s they stepped aside 75 times, 2.2 of the 11 were out on average, and up to five at once. [The rule](a-gateway-that-stalls.md) means to let a third leave at most.
+It also compares a gateway with all its peers, though its load may go to only a few. And we believe that load alone made some leave: the one that left most often lost only 1 to 4% to its hypervisor. With 12 or 13 gateways, at the peak, they left nine times.
+
+**Overloaded gateways collapsed.** In the last 18 s, four had all the load. Their tokens waited 7 to 14 s, and they sent 65,000 to 189,000 tokens a second each, where they had sent 149,000 to 218,000 just before.
+They shed nearly all that was new, but had taken over the streams of the dead, which are never shed. No request was good.
+
+**The old gateways had not ended when the zone was lost**, nor 200 to 247 s after their signals, since a few long answers went on. With about ten streams, each still kept 230 links, and took a tenth of a core beside its successor.
+
+## Where the time goes
+
+Of the peak, from 240 to 360 s. [An earlier table](where-the-time-goes.md#the-table) says how each limit and share is counted. Stages are from the traces of 6,009 chat requests and 428 of agents'. A slower machine's percentage is what its hypervisor took.
+
+| **How long it took** | Measured | The limit | Times the limit | [The whole target's](the-target-on-one-worker.md#where-the-time-goes) |
+|---|---|---|---|---|
+| A step | 32.0 ms | 26.3 ms | 1.22 | 1.23 |
+| A chat request, mean | 9.61 s | 7.94 s | 1.21 | 1.22 |
+| An agent's request, mean | 12.5 s | 11.0 s | 1.14 | 1.24 |
+| Chat's first token, typical | 121 ms | 42 ms | 2.9 | 3.0 |
+| An agent's first token, typical | 305 ms | 136 ms | 2.2 | 3.1 |
+| Baton's CPU: gateways 12.9 cores, workers 25.6, NICs 2.2, the table 4.8 | 27 µs a token | about 4.4 cores | 10 | 11 |
+| **Each phase, by machine** | **Half** | **90%** | **The last** | **Why the last were last** |
+| A machine's 25 workers serve, s after their start | 3.5 | 4.6 | 5.6 | A slower machine: 48% at the peak |
+| A gateway serves, likewise | 2.0 | 2.2 | 2.2 | There is no tail |
+| The last token, s after the last request | | | | Not measured: open streams were stopped after 15 s |
+| Chat: parsing, mean ms | 0.22 | 2.7 | 3.9 | More work: it took over a crashed gateway's streams |
+| … choosing a route | 3.0 | 5.9 | 6.3 | The other gateway that did |
+| … reserving pages | 7.2 | 18 | 27 | A slower machine: 49% |
+| … the queue and the pass | 31 | 43 | 54 | A slower machine: 60% |
+| … the transfer and the first step | 57 | 78 | 95 | The machine that reserved slowest |
+| … each later token | 31.7 | 33.3 | 34.9 | Not traced |
+| Agents: the queue and the passes | 275 | 687 | 755 | A slower machine: 60% |
+| A token waits for its commit, ms | 27 | 29 | 32 | A slower machine: 19% |
+| Chat that was not good, % of each machine's clients' | 0.21 | 1.04 | 1.07 | A fault: they called the gateway that crashed |
+| Agents, likewise | 0.64 | 2.5 | 2.9 | The same |
+| In the upgrade, a replica serves, s after its start | 10 | 19 | 19 | Not traced. Its snapshot has about 1 GB |
+| … a worker serves | 0.5 | 0.9 | 3.7 | A slower machine: 38% |
+| … a worker ends, s after its signal | 22 | 24 | 27 | Not traced. The copy of a cache may take 20 s |
+| **Single requests, ms** | **Chat: typical** | **Chat: slowest 1%** | **Agents: typical** | **Agents: slowest 1%** |
+| Parsing | 0.1 | 4.0 | 5.4 | 77 |
+| Choosing a route | 0.8 | 82 | 18 | 362 |
+| Reserving pages | 5.7 | 49 | 7.6 | 51 |
+| The queue and the passes | 20 | 145 | 111 | 3,046 |
+| The transfer and the first step | 54 | 140 | 55 | 480 |
+| The first token's wait for a batch | 1.8 | 32 | 1.8 | 31 |
+| … its commit, without the replication | 8.2 | 49 | 8.1 | 38 |
+| … the replication | 4.9 | 40 | 4.8 | 42 |
+| … its write | 1.1 | 9.3 | 1.1 | 8.9 |
+| The first token, as the gateway writes it | 111 | 305 | 277 | 3,176 |
+| … and at the client. Agents' slowest is of the median machine | 121 | 309 | 305 | 3,441 |
+| The whole request | 6,559 | 53,428 | 6,864 | 71,443 |
+| **The cores, %: the mean of the 90% least busy machines (and the busiest)** | **Workers** | **The 12 gateways that lived** | **The table's leaders** | **Its followers** |
+| Computing: Baton's own code | 19 (14) | 20 (22) | 12 (10) | 7 (8) |
+| Sending: Baton in the kernel | 7 (9) | 6 (6) | 11 (11) | 7 (8) |
+| Sending: the tunnel and interrupts | 17 (1) | 28 (27) | 28 (23) | 10 (11) |
+| This sampling | 1 (2) | 0 | 0 | 0 |
+| On disk | 0 | 0 | 4 (4) | 4 (5) |
+| Waiting for the hypervisor | 7 (60) | 6 (8) | 8 (25) | 6 (9) |
+| Idle, waiting for a message or the model's timer | 49 (15) | 41 (36) | 35 (26) | 67 (59) |
+| A node's main thread runs, % of the time | 4 (3) | 41 (45) | 49 (45) | 26 (28) |
+| … or is ready, and waits for a core | 3 (13) | 17 (21) | 17 (20) | 2 (2) |
+| TCP segments sent a second, with the tunnel's | 33,000 | 81,000 | 64,000 | 4,600 |
+
+The model ran passes for 14% of the workers' time and steps for 75%. The clients' machines were 58% idle, and the worst lost 57% to its hypervisor.
+
+## What stands in the way of twice the limit
+
+Steps and whole requests are within it. First tokens and the CPU are not.
+
+1. **Chat's first token would have to take 84 ms, and takes 121.** These are means over the requests with typical first tokens, so they add up.
+
+   | | ms | What it is made of |
+   |---|---|---|
+   | The transfer and the first step | 58.5 | Four crossings of a link, the rest of the step under way, and a step. At 32 ms a step, the last two should be 48 ms, where the limit counts 26 |
+   | The queue and the pass | 24.0 | The limit counts 6 ms, and a round trip |
+   | The batch, commit, replication and write | 19.8 | Two round trips, and a sync of 2 to 3 ms. Later tokens wait 27 ms |
+   | Outside the gateway | 10 | The client's link and the sockets, and 1.2 ms of its generator. This is a difference of medians |
+   | Parsing, the route, and reserving | 9.1 | One round trip, which the limit counts as 2 ms |
+
+   So the largest part is that a decode makes the first token, in a step that is shared with its streams. Even with no time for commits, the first token would miss 84 ms.
+   Round trips are also slow under load: reserving is one, and takes 7 ms, not 2. We did not measure how much of that is the tunnel, a nap, or a wait for a core.
+2. **An agent's would have to take 272 ms, and takes 305.** Passes are 126 ms of a typical one, the transfer and first step 76, and choosing the route 36, which is where it asks the directory.
+3. **The CPU is ten times its floor.** Workers have 56% of it. [A build with a profile](releases-built-with-a-profile.md) has not run at this size.
+4. **Goodput needs gateways to spare.** One of these machines carried about 200,000 tokens a second before its tokens queued, and the load is 1.7 million. So nine gateways, or two zones' ten, have next to no room.
+   Two zones' workers have none either, until caches are warm again: steps took 46 ms. [The third eighth](the-target-on-one-worker.md#the-third-eighth) recovered in 11 s, with ten gateways on calm machines.
+
+## Wrong guesses
+
+- We first took the gateways that served nothing for ones that had stepped aside. They had been dead for minutes.
+- We took tracing 1% of the requests to be harmless. The crash needs a traced request to arrive just as the main thread stalls, which came about once in 20 minutes for each gateway, and more often under load.
