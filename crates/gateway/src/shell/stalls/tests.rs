@@ -173,3 +173,19 @@ fn a_dead_peer_has_no_say_and_the_last_gateway_returns_at_once() {
     assert_eq!(fleet.aside(), [0]);
     assert!(nobody(&fleet.run(5000, |it, _| [Lot::Stopped, Lot::Dead, Lot::Dead][it])));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Its clients call only the first three, so the others stay calm.
+    #[test]
+    #[should_panic(expected = "they took turns")]
+    fn no_other_follows_one_whose_clients_call_only_a_few() {
+        let rounds = Fleet::of(15).run(60_000, |it, aside| match it {
+            0 => Lot::Stopped,
+            1 | 2 if !aside.is_empty() && !aside.contains(&it) => Lot::Behind(200),
+            _ => Lot::Well,
+        });
+        assert!(rounds.iter().flatten().all(|&it| it == 0), "they took turns");
+    }
+}
