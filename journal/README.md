@@ -214,6 +214,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [What the fixes after 0e5492c2 cost on the main job](what-the-fixes-cost-on-the-main-job.md)
 - [What a commit costs](what-a-commit-costs.md)
 - [A first token's commit](a-first-tokens-commit.md)
+- [Speed beside 0.2.0](speed-beside-0.2.0.md)
 - [Measuring a shortage](measuring-a-shortage.md)
 - [Finding the rated load](finding-the-rated-load.md)
 - [Overload, and how it is judged](overload.md)

@@ -31,7 +31,15 @@ A first try was void. On two cores of a machine with a load average of 200, a686
 
 ## The main job
 
-[The manual](../docs/results.md#the-main-job) has the first rows. No request was refused or failed, all five promises held, and 0.0% of gaps were under 5 ms.
+| `baton bench --load 1.0 --duration 300 --warmup 120 --drain 10` | a686986 | 14b02db1 | c80b944d | … `--sampled` |
+|---|---|---|---|---|
+| Good a second | 152.1; 155.1; 152.4 | 152.1; 154.4; 152.2 | 152.1; 154.3; 152.3 | 152.1; 155.1; 152.3 |
+| CPU, µs a token | 16.6; 18.7; 16.8 | 20.7; 20.9; 20.1 | 21.7; 23.1; 22.1 | 22.2; 23.3; 22.2 |
+| TTFT at p50, ms | 63; 65; 64 | 67; 72; 70 | 82; 89; 83 | 82; 87; 82 |
+| … at p99 | 146; 154; 155 | 150; 153; 153 | 164; 169; 172 | 165; 175; 171 |
+| ITL at p99, ms | 36; 37; 36 | 35; 46; 45 | 45; 57; 45 | 44; 53; 44 |
+
+Every run was 100% good, with no wrong token. No request was refused or failed, all five promises held, and 0.0% of gaps were under 5 ms.
 
 | | a686986 | 14b02db1 | c80b944d | … `--sampled` |
 |---|---|---|---|---|
