@@ -1,17 +1,13 @@
 //! An answer that `stop` has cut under a client's own grammar. Its ending waits for a renderer to say
 //! whether the grammar may end there: the engine knows nothing of `stop`, and no gateway compiles one.
 
-use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use baton_gateway::Error;
 use tokio::task::JoinSet;
 
 use super::Renderer;
-
-pub(crate) type Judge = Arc<dyn Fn(Box<str>) -> Verdict + Send + Sync>;
-pub(crate) type Verdict = Pin<Box<dyn Future<Output = Result<(), Error>> + Send>>;
+use crate::judge::Judge;
 
 pub(super) struct Cut {
     judge: Judge,

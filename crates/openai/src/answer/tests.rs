@@ -9,6 +9,7 @@ use super::*;
 use crate::DIALECTS;
 use crate::detokenizer::{Detokenizer, unfinished_character};
 use crate::dialect::Usage;
+use crate::judge::Verdict;
 use crate::test_tokenizer::Pieces;
 
 const MODEL: &str = "a \"quoted\" model";

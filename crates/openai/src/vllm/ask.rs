@@ -16,10 +16,10 @@ use super::shown::FullerVocabulary;
 use super::thinking::Thinking;
 use super::{Draft, Plan, Vllm, plan, samples, settings};
 use crate::Model;
-use crate::answer::{Judge, Verdict};
 use crate::detokenizer::{Spelling, unfinished_character};
 use crate::dialect::options::{self, Count, Options, refuse};
 use crate::dialect::{Ask, Dialect, LogprobTable, MESSAGES, Usage, WantedLogprobs};
+use crate::judge::{Judge, Verdict};
 
 /// The model as this answer shows it, the first prompt, and how to parse the answer, unless it is one plain text.
 type Asked = (Arc<Model>, Ask, Prompt, Option<Plan>);
