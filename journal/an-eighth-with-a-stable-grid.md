@@ -48,7 +48,9 @@ Three things differ from the earlier eighths besides the build, so no difference
 
 ## The results
 
-It was one run, with seed 9911, of f3e740fe in the `quick` build. The machines were not picked, and vary in speed: a fixed piece of work took 0.9 to 2.2 ms on the gateways', and three of the workers' lost half of the peak to their hypervisor.
+These are the first run's, which crashes spoiled. [The second](#the-second-run) had none.
+
+It had seed 9911, and was of f3e740fe in the `quick` build. The machines were not picked, and vary in speed: a fixed piece of work took 0.9 to 2.2 ms on the gateways', and three of the workers' lost half of the peak to their hypervisor.
 Tunnels that use their cores joined them, with round trips of 2 ms or more. 10% of the seconds were void, so no promise about time is proven.
 
 | The goal | Measured | |
@@ -199,3 +201,121 @@ Steps and whole requests are within it. First tokens and the CPU are not.
 
 - We first took the gateways that served nothing for ones that had stepped aside. They had been dead for minutes.
 - We took tracing 1% of the requests to be harmless. The crash needs a traced request to arrive just as the main thread stalls, which came about once in 20 minutes for each gateway, and more often under load.
+
+## The second run
+
+The first left one question that only these machines could answer: with no crash, are the peak and the upgrade 99% good, and does chat recover from a zone's loss within 60 s? **The answer was no.**
+
+It had the same method, with seed 9921, at 7470a4ca, on new machines that were not picked. They were noisier: 16% of the seconds were void, and one gateway's machine lost about 60% to its hypervisor, and another's about 40%.
+No node crashed, and none of 1.59 billion tokens was wrong. 48,395 streams resumed, none failed, and no ID had a second text.
+
+| The goal | Measured | |
+|---|---|---|
+| The peak is 99% good | Chat 99.66%, agents **98.92%** | Missed |
+| So is every minute of the upgrade | Chat in six minutes of seven, and agents in three | Missed |
+| Hits fall by two points at most | Agents' were 90.3% at the peak, 91.8% before the workers' turn, and 90.3% at worst. Chat's were 49.0%, 49.9% and 47.1% | Met, from the peak's. Chat's fell 2.8 from the minute before |
+| At most 1.2 times the draining workers' streams move | 66,081 moved, for any cause, and those workers had 54,731 at their signals: **1.21**. Less the peak's 30 moves a second, it is 1.01 | Missed, as the first run counted it |
+| Chat is 99% good within 60 s of a zone's loss | Never. Its best ten seconds were the last, at 97.9% | Missed |
+
+| Seconds | | Chat good, % | Agents good, % | Agents' hits, % | `busy` | Longest pause, s | Void, % |
+|---|---|---|---|---|---|---|---|
+| 0 to 240 | Caches fill | 98.65 | 96.92 | 78.4 | 1,336 | 23 | 14 |
+| 240 to 300 | The peak | 99.94 | 99.95 | 89.8 | 5 | 0.6 | 16 |
+| 300 to 360 | | 99.37 | **97.90** | 90.8 | 623 | 1.9 | 20 |
+| 360 to 420 | Replicas | 99.98 | 99.81 | 91.8 | 43 | 0.6 | 14 |
+| 420 to 480 | Workers | 99.79 | **98.80** | 90.6 | 414 | 1.0 | 13 |
+| 480 to 540 | | 99.91 | 99.53 | 92.5 | 218 | 0.7 | 13 |
+| 540 to 600 | | 99.95 | 99.74 | 90.7 | 48 | 0.7 | 9 |
+| 600 to 660 | | 99.65 | **98.01** | 91.6 | 898 | 2.0 | 19 |
+| 660 to 720 | | 99.69 | **98.73** | 90.3 | 751 | 2.1 | 19 |
+| 720 to 780 | Gateways | **94.98** | **89.65** | 91.2 | 2,899 | 14 | 29 |
+| 780 to 840 | The last drains | 99.75 | **95.80** | 91.6 | 1,250 | 0.9 | 20 |
+| 840 to 850 | A zone is lost | 32.7 | 3.4 | 91.1 | 17,241 | 21 | 31 |
+| 850 to 900, by tens | | 90.1; 86.5; 93.0; 96.5; 86.6 | 32; 64; 77; 86; 77 | 69 to 82 | 12,312 | 1.5 | 16 to 27 |
+| 900 to 960, likewise | | 91.7; 93.3; 96.0; 96.9; 91.0; 97.9 | 83; 84; 91; 95; 89; 97 | 85 to 89 | 9,222 | 1.5 | 2 to 20 |
+
+- 253 requests with no token yet got `busy`, after an earlier try had broken or got `unavailable`. 213 of them were due in the 20 s of the zone's loss.
+- In seconds that were not void, 13 of 57,947 cancels and deadlines ended their streams late, and nine cancels got a late reply. One of chat's `busy` and six of agents' were late. 358 of chat's 31,640 cancels got 503.
+- The pause of 23 s was at a generator whose machine stalled. It broke off every try, since its health checks failed. That of 21 s was a lost stream with a prompt of 259,000 tokens.
+- The zone had neither shard's leader, once more.
+- One worker of the 675 was never stopped, and served beside its successor. `await_health` in `nodes.py` lists the new one's threads and then reads their files, and one had ended in between. That race is not mended.
+
+### Why it missed
+
+Each miss is put down to the first of these that held in the 6 s around it: its gateway's machine lost over 30% to the hypervisor; that gateway's tokens waited over 30 ms; its client's machine lost over 40%. So these are coincidences, and not proofs.
+
+| Seconds | Misses | Its gateway's machine, % | Its gateway's queue | Its client's machine | None of them |
+|---|---|---|---|---|---|
+| The peak | 2,464 | 62 | 1 | 6 | 31 |
+| The workers' turn | 4,165 | 28 | 31 | 5 | 35 |
+| … its `busy` alone | 2,298 | 36 | 55 | | 9 |
+| The gateways' turn | 16,752 | 40 | 19 | 38 | 3 |
+| The last drains | 1,445 | 63 | 22 | 4 | 10 |
+| 10 to 120 s after the zone's loss | 47,576 | 43 | 32 | 1 | 24 |
+
+The last column is mostly pauses and slow tokens. Two or three of the workers' machines lost 27 to 50% in the peak and the workers' turn, but we did not trace these to them.
+
+**At the peak, gateways came back while their machines still stalled.** The two worst were out for 92% and 69% of it, and still had 58% of the misses. Without theirs, agents would have been 99.7% good.
+The worst came back at 280, 305, 346 and 348 s, the last time for 6 s. Over the peak its machine lost 64%. [The rule](a-gateway-that-stalls.md) returns a gateway 15 s after its last stall, with its whole share of the load at once.
+We believe that one with no load seldom sees a stall. Agents suffer most: at those two gateways they had more `busy` than chat, with a thirteenth of its requests. We did not find which limit refused them, since several give the same message.
+
+**The `busy` of the workers' turn came from gateways too**, and was an eighth of the first run's. 3.5 of the 15 were out on average, and up to six. Two on calm machines took their clients, and gave 55% of it.
+From 714 to 720 s, with six out, one of those two got 670 requests a second, and its tokens waited 80 ms. They stepped aside in turn, for 37% and 28% of the time, though they lost only 5 to 7% to the hypervisor. So gateways take turns with none dead, too.
+
+**The gateways' minute does not show what their upgrade costs**, since it was also the noisiest. Two generators' machines lost about 70% for seconds, failed their health checks of gateways, and broke off thousands of streams.
+The two gateways with the most misses had most of them in their old processes, which were replaced only at 768 and 772 s. The worst was out for only 13 s and 1 s at a time from 734 to 760 s. A spell lasts 15 s, so it must have found too few calm peers, and then had to stay for 5 s.
+The same minute of the first run was 100% good for chat.
+
+**After the zone's loss, no gateway could be spared.** Ten had 420 to 610 requests a second each, and five of their machines lost 15 to 36%. One of those had 40% of the misses. Its tokens waited about 140 ms, and it was out for only a tenth of the time.
+Workers had little room either. Steps took 45 ms of their 50, and 43 ms in the second minute, when passes still took 24% of the workers' time. Slow tokens were 31% of the misses.
+
+**Roles did not settle after it.** From 880 to 960 s each gateway counted 137 to 304 changes of role, and in the whole peak 1 to 12. From 860 s, 680 streams migrated a second, against the peak's 30.
+We did not trace whether those changes caused the moves, or what either cost. The simulator, which has no stalls, could show whether roles do this by themselves.
+
+### Where its time went
+
+Of the peak, counted [as for the first run](#where-the-time-goes), from the traces of 5,822 chat requests and 479 of agents'.
+
+| **How long it took** | Measured | The limit | Times the limit | The first run's |
+|---|---|---|---|---|
+| A step | 31.2 ms | 26.3 ms | 1.19 | 1.22 |
+| A chat request, mean | 9.33 s | 7.87 s | 1.19 | 1.21 |
+| An agent's request, mean | 12.4 s | 11.0 s | 1.12 | 1.14 |
+| Chat's first token, typical | 109 ms | 42 ms | 2.6 | 2.9 |
+| An agent's first token, typical | 283 ms | 136 ms | 2.1 | 2.2 |
+| Baton's CPU: gateways 13.8 cores, workers 24.7, NICs 2.1, the table 5.3 | 28 µs a token | about 4.4 cores | 10 | 10 |
+| **Each phase, by machine** | **Half** | **90%** | **The last** | **Why the last were last** |
+| A machine's 25 workers serve, s after their start | 3.9 | 4.6 | 4.6 | There is no tail |
+| Chat: choosing a route, mean ms | 2.4 | 7.1 | 19 | A slower machine: 64% |
+| … reserving pages | 8.1 | 12 | 17 | A slower machine: 44% |
+| … the queue and the pass | 30 | 40 | 43 | A slower machine: 45% |
+| … the transfer and the first step | 56 | 62 | 76 | The machine that reserved slowest |
+| … each later token | 31.2 | 31.9 | 34.4 | The same |
+| A token waits for its commit, ms | 20 | 36 | 82 | The machine that routed slowest |
+| Chat that was not good, % of each machine's clients' | 0.18 | 0.75 | 0.92 | They called the gateway on that machine |
+| In the upgrade, a worker ends, s after its signal | 23 | 24 | 29 | Not traced |
+| **Single requests, ms** | **Chat: typical** | **Chat: slowest 1%** | **Agents: typical** | **Agents: slowest 1%** |
+| Parsing | 0.1 | 3.0 | 4.9 | 36 |
+| Choosing a route | 0.8 | 42 | 18 | 777 |
+| Reserving pages | 5.6 | 52 | 6.7 | 53 |
+| The queue and the passes | 18 | 153 | 101 | 3,749 |
+| The transfer and the first step | 53 | 135 | 57 | 372 |
+| The first token's wait for a batch | 1.6 | 8.0 | 1.9 | 7.5 |
+| … its commit, without the replication | 6.4 | 41 | 6.1 | 35 |
+| … the replication | 3.3 | 9.0 | 3.2 | 10 |
+| … its write | 0.9 | 11 | 0.9 | 8.6 |
+| The first token, as the gateway writes it | 99 | 306 | 254 | 3,883 |
+| … and at the client. Agents' slowest is of the median machine | 109 | 422 | 283 | 3,391 |
+| **The cores, %: the mean of the 90% least busy machines (and the busiest)** | **Workers** | **Gateways** | **The table's leaders** | **Its followers** |
+| Computing: Baton's own code | 18 (18) | 19 (5) | 11 (11) | 8 (9) |
+| Sending: Baton in the kernel | 6 (9) | 5 (4) | 11 (11) | 8 (9) |
+| Sending: the tunnel and interrupts | 17 (5) | 26 (6) | 31 (31) | 11 (14) |
+| On disk | 0 | 0 | 4 (4) | 4 (5) |
+| Waiting for the hypervisor | 6 (45) | 8 (64) | 2 (3) | 4 (7) |
+| Idle, waiting for a message or the model's timer | 52 (21) | 42 (21) | 39 (37) | 64 (55) |
+
+### What still stands in the way
+
+1. **Of twice the limit, [the same things](#what-stands-in-the-way-of-twice-the-limit).** Of chat's typical 109 ms, the transfer and first step are 57, the queue and pass 20, the commit's four stages 14, parsing, the route and reserving 8, and the rest 10. The leaders' machines were calmer than in the first run, which may be why commits were quicker.
+2. **Of 99% with no fault, the way gateways leave and return.** We would try a return that admits load by degrees, and a spell that grows each time a gateway stalls again. Neither was built. Clients that call all 15 would also spread a leaver's load.
+3. **Of recovering from a zone's loss, room.** Ten of these gateways cannot carry the load while some of them stall, and two zones' workers are near the limit of a step for two minutes. No run has had gateways to spare, so we do not know whether more would be enough.
